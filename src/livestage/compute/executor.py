@@ -327,6 +327,16 @@ class TorchStageExecutor:
         self.built.state.begin_step(spec)
         self.built.gradients.mode.is_exact = spec.loss_mode is not LossMode.MICROBATCH_MEAN
         self._passes = StepPasses(self.built, spec, shard, batch, self._host_inputs)
+        if (
+            reads_host
+            and shard is not None
+            and spec.loss_mode is LossMode.WHOLE_BATCH
+            and self._host_attributes is None
+            and self.built.shared_input_attributes
+        ):
+            self._passes.record_input_changes()
+            self.built.state.restore_version()
+            self.built.state.global_variables.discard_changes()
         is_int8 = spec.full_plan.matmul_precision == "int8"
         self.built.gradients.set_quantized_weights(self.built.state.quantized_weights if is_int8 else None)
 

@@ -198,8 +198,8 @@ def split_sequential(
     _check_no_shared_buffers(named_layers, modules)
     module = StageSequential(modules)
     unsplit_builders[module] = functools.partial(_build_unsplit_sequence, dict(named_layers) | modules)
-    other_layers[module] = weakref.WeakSet(
-        layer for name, layer in named_layers if name not in modules and isinstance(layer, nn.Module)
+    other_layers[module] = weakref.WeakValueDictionary(
+        (name, layer) for name, layer in named_layers if name not in modules and isinstance(layer, nn.Module)
     )
     module.unpacks_tuples = not isinstance(layers, nn.Sequential)
     uses = (

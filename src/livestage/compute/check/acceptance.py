@@ -7,7 +7,7 @@ import math
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import torch
 from msgspec.structs import replace
@@ -20,13 +20,15 @@ from livestage.compute.check.splitting import (
     is_different,
     vary_rows,
 )
-from livestage.compute.check.trial import ExampleStep, report_model_errors
+from livestage.compute.check.trial import ExampleStep, report_model_errors, suppress_model_errors
 from livestage.compute.check.unsplit import UnsplitModel, UnsplitModelError
 from livestage.compute.executor import CLIPPING_EPSILON, TorchStageExecutor
 from livestage.compute.guards.generators import align_draws
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.model import ModuleModel, PipelineModel
 from livestage.compute.partition.building import iterate_tensors
+from livestage.compute.partition.outline import other_layers
+from livestage.compute.state.stage_state import MODEL_ROOT
 from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.passes import MODEL_CODE_LOCK
 from livestage.protocol.digests import Buffer
@@ -42,6 +44,9 @@ _STEP_COUNT = 3
 _MAX_ROW_COUNT = 4
 _MAX_PAGED_ROW_COUNT = 2
 _UPDATE_TOLERANCE = 1e-2
+_GROUP_KEYS = ("initial_lr", "lr", "weight_decay", "momentum", "betas", "eps")
+_LARGE_GRADIENT_NORM = 1e6
+_LARGE_LEARNING_RATE = 1e-2
 _FORWARD_CAUSE = (
     "a value passes between stages through an attribute, a hook, a random generator or a shared object, or "
     "compute_loss reads another stage's layer, or state is kept in a file or another library's object; "
@@ -63,6 +68,10 @@ class _Attempt(NamedTuple):
     repeats_values: bool
     """Whether large weights and gradients repeat their first block, so that they need no disk space."""
     chains_stages: bool = False
+
+
+class _DifferenceError(InvalidInputError):
+    """A result of the stages differs from the unsplit model's."""
 
 
 class _DivergenceError(UnsplitModelError):
@@ -131,7 +140,21 @@ def _remove_approximations(config: JobConfig) -> JobConfig:
 
 
 def _create_difference_error(result: str, cause: str) -> InvalidInputError:
-    return InvalidInputError(f"{result} differs from the unsplit module's. Usually {cause}")
+    return _DifferenceError(f"{result} differs from the unsplit module's. Usually {cause}")
+
+
+def _index_groups(groups: Sequence[dict[str, Any]]) -> dict[torch.Tensor, dict[str, Any]]:
+    return {parameter: group for group in groups for parameter in group["params"]}
+
+
+def _is_other_setting(first: object, second: object) -> bool:
+    if isinstance(first, tuple) and isinstance(second, tuple):
+        return any(map(_is_other_setting, first, second))
+    return (
+        isinstance(first, int | float)
+        and isinstance(second, int | float)
+        and not math.isclose(first, second, rel_tol=RELATIVE_TOLERANCE)
+    )
 
 
 class _Comparison:
@@ -143,6 +166,7 @@ class _Comparison:
     def __init__(self, config: JobConfig, attempt: _Attempt, pager: Pager | None) -> None:
         self._config, self._attempt, self._pager = config, attempt, pager
         self._stages = range(config.stage_count)
+        self._trained_ids: set[int] = set()
         self._pools = [PagedImagePool(pager) if pager else None for _ in self._stages]
         self._unsplit = UnsplitModel(config, attempt.chains_stages)
         self._executors = list(map(self._create_executor, self._stages))
@@ -167,13 +191,111 @@ class _Comparison:
         for step, example in enumerate(self._attempt.examples, 1):
             for stage in self._stages if step == len(self._attempt.examples) else ():
                 self._reload_stage(stage)
+            with self._run_step(step, example) as numbered:
+                self._compare_step(numbered)
+            if step == 1:
+                self._perturb_stale_copies()
+        if len(self._stages) > 1 and not all(item.built.state.has_fixed_layout for item in self._executors):
+            self._compare_large_update()
+
+    @contextmanager
+    def _run_step(self, step: int, example: ExampleStep) -> Iterator[ExampleStep]:
+        try:
+            with align_draws(step, self._unsplit.global_variables.generators):
+                yield ExampleStep(replace(example.spec, step=step), example.batch)
+        finally:
+            for executor in self._executors:
+                executor.abort_step()
+            self._unsplit.global_variables.discard_changes()
+
+    def _perturb_stale_copies(self) -> None:
+        """Change each stage's copies of the parameters that others train. A small rate would hide a read."""
+        trained_paths = {
+            path
+            for executor in self._executors
+            for path, value in executor.built.state.attributes.graph.objects.items()
+            if path.startswith(MODEL_ROOT) and id(value) in self._trained_ids
+        }
+        trained_names = {
+            name
+            for executor in self._executors
+            for name, value in iterate_tensors(executor.module)
+            if id(value) in self._trained_ids
+        }
+        for stage in self._stages:
+            with self._activate_stage(stage) as executor:
+                layers = dict(other_layers.get(executor.module) or {})
+                stale_ids = {
+                    id(parameter)
+                    for prefix, layer in layers.items()
+                    for name, parameter in layer.named_parameters(prefix)
+                    if name in trained_names
+                }
+                for path, parameter in executor.built.state.foreign_parameters.items():
+                    if (path in trained_paths or id(parameter) in stale_ids) and id(
+                        parameter
+                    ) not in self._trained_ids:
+                        parameter.detach().neg_().add_(0.1)
+
+    def _compare_large_update(self) -> None:
+        """A large gradient in one stage activates clipping by a global norm, and a large rate shows it."""
+        difference = None
+        # The model may reject such a gradient.
+        with suppress_model_errors(), self._run_step(_STEP_COUNT + 1, self._attempt.examples[0]) as example:
+            total = self._enlarge_gradient(self._compare_passes("", example))
+            self._enlarge_learning_rates()
             try:
-                with align_draws(step, self._unsplit.global_variables.generators):
-                    self._compare_step(ExampleStep(replace(example.spec, step=step), example.batch))
-            finally:
-                for executor in self._executors:
-                    executor.abort_step()
-                self._unsplit.global_variables.discard_changes()
+                self._compare_update("with a large gradient,", total)
+            except _DifferenceError as error:
+                difference = str(error)
+        if difference is not None:
+            raise InvalidInputError(difference)
+
+    def _enlarge_gradient(self, total: Reduction) -> Reduction:
+        """Scale the first nonzero float32 gradient, and return the new `total`."""
+        for stage in self._stages:
+            with self._activate_stage(stage):
+                for _, actual, expected in self._iterate_tensors(stage):
+                    if not isinstance(actual, torch.nn.Parameter) or actual.dtype is not torch.float32:
+                        continue
+                    if (
+                        actual.grad is not None
+                        and expected.grad is not None
+                        and (norm := compute_norm(actual.grad.to_dense())) > 1e-12
+                    ):
+                        actual.grad.mul_(_LARGE_GRADIENT_NORM / norm)
+                        expected.grad.mul_(_LARGE_GRADIENT_NORM / norm)
+                        return Reduction(total.loss, total.squared_norm + _LARGE_GRADIENT_NORM**2)
+        return total
+
+    def _enlarge_learning_rates(self) -> None:
+        groups = [group for item in self._executors for group in item.built.state.optimizer.groups]
+        own, unsplit = _index_groups(groups), _index_groups(self._unsplit.groups)
+        groups += self._unsplit.groups
+        # A wrapper need not list the groups of all its optimizers.
+        if all(isinstance(group.get("lr"), float) for group in groups) and all(
+            (actual in own) == (expected in unsplit)
+            for stage in self._stages
+            for _, actual, expected in self._iterate_tensors(stage)
+            if actual.requires_grad
+        ):
+            for group in groups:
+                group["lr"] = max(group["lr"], _LARGE_LEARNING_RATE) if group["lr"] else 0.0
+
+    def _compare_groups(self, prefix: str, stage: int) -> None:
+        """The updates of a warm-up are too small to show a wrong setting. Also record `_trained_ids`."""
+        own = _index_groups(self._executors[stage].built.state.optimizer.groups)
+        unsplit = _index_groups(self._unsplit.groups)
+        for name, actual, expected in self._iterate_tensors(stage):
+            if actual not in own or expected.grad is None:
+                continue
+            if (own[actual].get("lr") or own[actual].get("initial_lr")) and expected.grad.to_dense().any():
+                self._trained_ids.add(id(actual))
+            for key in _GROUP_KEYS if expected in unsplit else ():
+                first, second = own[actual].get(key), unsplit[expected].get(key)
+                if _is_other_setting(first, second):
+                    result = f"{prefix} {key} ({first}, expected {second}) of {name}"
+                    raise _create_difference_error(result, _UPDATE_CAUSE)
 
     def _reload_stage(self, stage: int) -> None:
         with (
@@ -216,7 +338,14 @@ class _Comparison:
             self._unsplit.copy_constants(executor.module)
 
     def _compare_step(self, example: ExampleStep) -> None:
-        unsplit, prefix = self._unsplit, f"in step {example.spec.step} on the example batch,"
+        prefix = f"in step {example.spec.step} on the example batch,"
+        total = self._compare_passes(prefix, example)
+        for stage in self._stages if example.spec.step == 1 else ():
+            self._compare_groups(prefix, stage)
+        self._compare_update(prefix, total)
+
+    def _compare_passes(self, prefix: str, example: ExampleStep) -> Reduction:
+        unsplit = self._unsplit
         initial_state = torch.get_rng_state()
         loss = unsplit.compute_loss(example.batch)
         unsplit.compute_gradients(loss)
@@ -237,7 +366,7 @@ class _Comparison:
             raise error_type(str(total))
         if wrong_names and not has_random_gradients:
             raise _create_difference_error(f"{prefix} the gradient of {wrong_names[0]}", _BACKWARD_CAUSE)
-        self._compare_update(prefix, total)
+        return total
 
     def _run_passes(self, example: ExampleStep) -> tuple[Reduction, list[str]]:
         """Also return the parameters whose gradients differ."""

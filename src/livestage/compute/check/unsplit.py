@@ -130,6 +130,10 @@ class UnsplitModel:
             self._scheduler = self._model.create_scheduler(self._optimizer)
             self._has_optimizer = True
 
+    @property
+    def groups(self) -> list[dict[str, Any]]:
+        return getattr(self._optimizer, "param_groups", []) if self._has_optimizer else []
+
     def iterate_gradients(self) -> Iterator[torch.Tensor]:
         return (item.grad.to_dense() for item in self.module.parameters() if item.grad is not None)
 

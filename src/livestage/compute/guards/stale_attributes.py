@@ -3,12 +3,15 @@
 The last payload of a step names the changed attributes, so this covers branches that the example misses.
 """
 
+import dis
 from collections.abc import Collection, Mapping
 
 import torch
 from torch import nn
 from torch.utils._pytree import tree_leaves
 
+from livestage.compute.guards.reachable_code import list_reachable_code
+from livestage.compute.model import PipelineModel
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.object_graph import (
     ArrayNode,
@@ -34,6 +37,15 @@ def create_stale_read_error(name: str, writer: int, reader: int) -> InvalidInput
         f"stage {writer} changes {name} and stage {reader} reads it, but each stage has its own copy; "
         "pass the value as an output of the stage"
     )
+
+
+def list_shared_input_attributes(model: PipelineModel) -> set[str]:
+    """Return the attribute names that `get_inputs` may assign and `compute_loss` may read."""
+    read_names = {name for code in list_reachable_code(model.compute_loss) for name in code.co_names}
+    instructions = (
+        item for code in list_reachable_code(model.get_inputs) for item in dis.get_instructions(code)
+    )
+    return read_names & {item.argval for item in instructions if item.opname == "STORE_ATTR"}
 
 
 class StaleAttributes:

@@ -26,7 +26,8 @@ def set_evaluation_mode(stage: nn.Module) -> None:
         return
     stage.eval()
     for module in stage.modules():
-        for layer in other_layers.get(module, ()):  # `compute_metrics` can call a constant one.
+        for layer in other_layers[module].values() if module in other_layers else ():
+            # `compute_metrics` can call a constant one.
             for item in layer.modules():
                 item.training = False  # An override of `train` could write a tied parameter again.
 

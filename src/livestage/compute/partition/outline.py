@@ -8,7 +8,9 @@ from torch import nn
 
 unsplit_builders: weakref.WeakKeyDictionary[nn.Module, Callable[[], nn.Module]] = weakref.WeakKeyDictionary()
 """By stage. An attribute of the stage would make the other stages' layers part of its state."""
-other_layers: weakref.WeakKeyDictionary[nn.Module, weakref.WeakSet[nn.Module]] = weakref.WeakKeyDictionary()
+other_layers: weakref.WeakKeyDictionary[nn.Module, weakref.WeakValueDictionary[str, nn.Module]] = (
+    weakref.WeakKeyDictionary()
+)
 """By result of `split_sequential`, the other stages' layers to which model code still refers."""
 
 

@@ -193,6 +193,8 @@ class AttributeState:
             is_unlimited = change.path.rpartition(".")[0] == SCHEDULER_ROOT
             if is_unlimited or len(repr(data)) <= MAX_ATTRIBUTE_CHARACTERS:
                 values.append([change.node.path, change.name, data])
+            elif self._module_state is not None and self._replace_list_in_dicts(change):
+                return self.capture(has_canonical_nans, keeps_unread)
             else:
                 del tensors[tensor_count:]
                 data = encode_attribute(WriteOnlyList(change.path), self.graph, tensors)
@@ -209,6 +211,34 @@ class AttributeState:
                 node, value := node.initial if name is None else node.initial[name], buffer_ids
             )
         ]
+
+    def _replace_list_in_dicts(self, change: Change) -> bool:
+        """Make the largest list in the changed value write-only, if a dict has it. Return whether one has."""
+        value = change.node.target if change.name is None else change.value
+        members = [value, *(item for owner in _list_dicts([value]) for item in owner.values())]
+        target = max((item for item in members if type(item) is list), key=self._measure_value, default=[])
+        nodes = self.graph.nodes.values()
+        namespaces = [node.namespace for node in nodes if isinstance(node, NamespaceNode)]
+        dicts = _list_dicts(
+            [*(node.target for node in nodes), *(item for owner in namespaces for item in owner.values())]
+        )
+        has_other_reference = any(
+            child is target
+            for node in nodes
+            if not isinstance(node, NamespaceNode) and not isinstance(node.target, dict)
+            for _, child in node.list_children()
+        )
+        is_in_dict = any(item is target for owner in dicts for item in owner.values())
+        if has_other_reference or not is_in_dict:
+            return False
+        for owner in (*dicts, *namespaces):
+            for key in [key for key, item in owner.items() if item is target]:
+                owner[key] = WriteOnlyList(change.path)
+        target.clear()  # A built list stays a node of the graph.
+        return True
+
+    def _measure_value(self, value: Any) -> int:
+        return len(repr(encode_attribute(list(value), self.graph, [])))
 
     def _find_list_references(self, change: Change) -> list[tuple[str, str]]:
         """Return the attributes whose value is the changed list. Refuse any other value or reference."""
@@ -254,6 +284,16 @@ class AttributeState:
         for tracked in self._tracked.values():
             tracked.reads.clear()
             tracked.overwritten_names.clear()
+
+
+def _list_dicts(values: list[Any]) -> list[dict[Any, Any]]:
+    """Return the dicts among `values`, and those nested in them."""
+    dicts: dict[int, dict[Any, Any]] = {}
+    while values:
+        if isinstance(value := values.pop(), dict) and id(value) not in dicts:
+            dicts[id(value)] = value
+            values += value.values()
+    return list(dicts.values())
 
 
 def _refers_to_any(node: Node, value: Any, object_ids: set[int]) -> bool:

@@ -14,11 +14,17 @@ from livestage.compute.partition.outline import create_outline, unsplit_builders
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.partition.unsplit_view import UnsplitView
 from livestage.compute.state.object_graph import ObjectGraph, get_user_package
-from livestage.compute.state.optimizer_creation import STAGE_NOTE, OptimizerCreation, remove_meta_parameters
+from livestage.compute.state.optimizer_creation import (
+    STAGE_NOTE,
+    OptimizerCreation,
+    allow_empty_optimizers,
+    remove_meta_parameters,
+)
 from livestage.compute.state.state_keys import SharedState, decode_key, encode_key
+from livestage.compute.state.update_scale import scale_update
 from livestage.compute.state.values import ExactValues, are_values_equal, encode_values
 from livestage.compute.tensors import get_dtype_name
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobConfig
 from livestage.storage.state_layout import TensorEntry, TensorKind
 
@@ -57,6 +63,9 @@ class StageOptimizer:
             self._view = creation.view
         elif not self.starts_frozen:
             self._set_optimizer(model, self._create_optimizer(model, module, build_unsplit))
+        self._is_empty = self.optimizer is None
+        if self._is_empty and config.has_compute_fixes and config.has_build_fixes:
+            self._set_empty_optimizer(model, module)
         for group in self.groups:
             if not all(parameter in names for parameter in group["params"]):
                 raise InvalidInputError(
@@ -77,6 +86,21 @@ class StageOptimizer:
         if not callable(getattr(optimizer, "step", None)):
             raise InvalidInputError(f"create_optimizer returned {optimizer!r}; expected an optimizer")
         self.optimizer, self.scheduler = optimizer, model.create_scheduler(optimizer)
+
+    def _set_empty_optimizer(self, model: PipelineModel, module: nn.Module) -> None:
+        """Create an optimizer without parameters, and keep it if a hook can change `module` or `model`."""
+        creation = OptimizerCreation(model, module, None)
+        try:
+            with allow_empty_optimizers():
+                self._set_optimizer(model, optimizer := creation.create_optimizer(False))
+            if creation.has_hook_on_stage(optimizer):
+                return
+        except MemoryError:
+            raise
+        except Exception:  # The stage trains nothing, so `create_optimizer` need not support it.
+            pass
+        creation.undo_calls()
+        self.optimizer = self.scheduler = None
 
     def activate_view(self) -> contextlib.AbstractContextManager[None]:
         """In the block, hooks find the module as `create_optimizer` did."""
@@ -145,12 +169,14 @@ class StageOptimizer:
     def step_with_scaled_update(self, scale: float) -> None:
         """Scale the change of the weights, which works however the optimizer chooses its rate."""
         parameters = [parameter for parameter in self._names if parameter.requires_grad and scale != 1]
-        previous = [parameter.detach().clone() for parameter in parameters]
-        if self.optimizer is not None and not self._is_idle():
-            with self.activate_view():
-                self.optimizer.step()
-        for parameter, weights in zip(parameters, previous, strict=True):
-            parameter.detach().sub_(weights).mul_(scale).add_(weights)
+        with scale_update(self.optimizer, parameters, scale, self._config.has_compute_fixes):
+            if self.optimizer is not None and not self._is_idle():
+                try:
+                    with self.activate_view():
+                        self.optimizer.step()
+                except Exception as error:  # A hook may need at least one parameter.
+                    if not self._is_empty or isinstance(error, MemoryError | LivestageError):
+                        raise
 
     def _is_idle(self) -> bool:
         """A `step` may need at least one gradient. A hook may unfreeze the stage."""

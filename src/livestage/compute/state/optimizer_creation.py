@@ -1,10 +1,12 @@
 """Chooses the argument of `create_optimizer`, with `compute_version`. Only one call has any effect."""
 
+import contextlib
 import functools
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
+import torch
 from torch import nn
 
 from livestage.compute.model import PipelineModel
@@ -23,6 +25,22 @@ def remove_meta_parameters(optimizer: object) -> None:
             group[key][:] = list(itertools.compress(group[key], are_own))
 
 
+@contextlib.contextmanager
+def allow_empty_optimizers() -> Iterator[None]:
+    """PyTorch refuses an empty list of parameters, but accepts an empty group."""
+    base: Any = torch.optim.Optimizer
+    original = base.__init__
+
+    def initialize_optimizer(optimizer: object, params: Any, defaults: Any) -> None:
+        original(optimizer, list(params) or [{"params": []}], defaults)
+
+    base.__init__ = initialize_optimizer
+    try:
+        yield
+    finally:
+        base.__init__ = original
+
+
 class OptimizerCreation:
     def __init__(
         self, model: PipelineModel, module: nn.Module, build_unsplit: Callable[[], nn.Module] | None
@@ -32,13 +50,19 @@ class OptimizerCreation:
         """Of the last call, unless that got the stage."""
         packages = {get_user_package(type(item)) for item in (model, *module.modules())}
         roots = {"model": model, "stage": module}
-        self._graph = ObjectGraph(roots, {name for name in packages if name}, excluded=module.buffers())
+        self._packages = {name for name in packages if name}
+        self._graph = ObjectGraph(roots, self._packages, excluded=module.buffers())
         self._graph.extend_coverage()
         self._hook_keys = {
             (parameter, name): set(getattr(parameter, name) or ())
             for parameter in module.parameters()
             for name in _HOOK_ATTRIBUTES
         }
+
+    def has_hook_on_stage(self, optimizer: torch.optim.Optimizer) -> bool:
+        """Return whether a step hook refers to an object of the model or the stage."""
+        hooks = [optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks]
+        return not ObjectGraph({"hooks": hooks}, self._packages).paths.keys().isdisjoint(self._graph.paths)
 
     def undo_calls(self) -> None:
         self.view = None

@@ -117,6 +117,8 @@ class StageState:
         if config.has_compute_fixes:
             self._add_schedule(graph)
         graph.add_namespace("optimizer.state", self.optimizer.shared_state)
+        if config.has_compute_fixes and config.has_build_fixes:
+            graph.enter_argument_namespaces()
         self.attributes = AttributeState(graph, self.module_state if config.has_compute_fixes else None)
         self._assigned_buffers = AssignedBuffers(module if config.has_compute_fixes else nn.Module())
         self._update_count = 0
@@ -265,7 +267,9 @@ class StageState:
         """Load the image of another revision or job. It stays the current version until the next update."""
         trailer = read_trailer(image.data)
         values, stored = decode_values(trailer.values), trailer.layout.entries
-        if values["types"][0] == "NoneType" and self.optimizer.optimizer is not None:
+        if (values["types"][0] == "NoneType") != (self.optimizer.optimizer is None) and not any(
+            entry.kind is TensorKind.OPTIMIZER for entry in stored
+        ):
             self._add_optimizer_values(values)
         self.optimizer.check_optimizer_class(values)
         names = self.module_state.parameter_names
@@ -300,7 +304,7 @@ class StageState:
         self._has_assumed_update_count = is_assumed
 
     def _add_optimizer_values(self, values: dict[str, Any]) -> None:
-        """A frozen stage that had no optimizer starts one, at the position of the job's step."""
+        """A frozen stage starts an optimizer, at the position of the job's step, or drops a stateless one."""
         values.update(decode_values(settings := self.initial.create_baseline().settings))
         values["types"] = [self.optimizer.get_type_names()[0], "NoneType"]
         values["scheduler"] = None

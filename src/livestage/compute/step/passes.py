@@ -3,7 +3,9 @@
 import contextlib
 import enum
 import functools
+import inspect
 import math
+import numbers
 import struct
 import threading
 from collections.abc import Iterator
@@ -15,9 +17,12 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_leaves
 
+from livestage.compute.guards.generators import seed_generators
 from livestage.compute.guards.global_flags import Flags, use_flags
 from livestage.compute.guards.host_inputs import HostInputs
-from livestage.compute.guards.stale_attributes import StaleAttributes
+from livestage.compute.guards.parameter_writes import ParameterWrites
+from livestage.compute.guards.repetition import suppress_output
+from livestage.compute.guards.stale_attributes import StaleAttributes, list_shared_input_attributes
 from livestage.compute.guards.step_guard import ExactStepGuard, StepGuard
 from livestage.compute.model import PipelineModel
 from livestage.compute.numerics import _native
@@ -25,7 +30,7 @@ from livestage.compute.numerics.convolution import are_native_convolutions_enabl
 from livestage.compute.numerics.fast_operators import are_fast_operators_enabled
 from livestage.compute.numerics.threaded_operators import install_threaded_operators
 from livestage.compute.partition.forward_run import RunRules, run_rules
-from livestage.compute.state.stage_state import StageState
+from livestage.compute.state.stage_state import MODEL_ROOT, StageState
 from livestage.compute.step.aliases import create_views, merge_aliases
 from livestage.compute.step.batch_edits import BatchEdits
 from livestage.compute.step.dense_block import is_built_in_forecaster
@@ -104,6 +109,11 @@ class BuiltStage:
     @functools.cached_property
     def stale_attributes(self) -> StaleAttributes:
         return StaleAttributes(self.module, self.state, self.index)
+
+    @functools.cached_property
+    def shared_input_attributes(self) -> set[str]:
+        is_needed = self.is_last and not self.is_first and self.config.has_compute_fixes
+        return list_shared_input_attributes(self.model) if is_needed else set()
 
 
 @dataclass
@@ -215,6 +225,31 @@ class StepPasses:
         # Copies, because an in-place operator on one view would invalidate the graphs of the others.
         rows = get_microbatch_rows(self.spec, index)
         return {name: tensor[rows.start : rows.stop].clone() for name, tensor in self._batch.items()}
+
+    def record_input_changes(self) -> None:
+        """Repeat stage 0's `get_inputs`, since no payload names the numbers that it assigns to the model.
+
+        The caller must then restore the state.
+        """
+        stage = self._stage
+        previous = {
+            name: inspect.getattr_static(stage.model, name, None) for name in stage.shared_input_attributes
+        }
+        for index in get_shard_microbatches(self.spec, self.shard or 0):
+            seed = derive_seed(stage.config, Phase.FORWARD, 0, self.spec.step, index)
+            with (
+                MODEL_CODE_LOCK,
+                seed_generators(seed, stage.state.global_variables.generators),
+                use_flags(stage.flags),
+                ParameterWrites(stage.state.module_state.parameter_names).intercept(),
+                suppress_output(),
+                contextlib.suppress(Exception),  # It may need a layer of stage 0.
+            ):
+                stage.model.get_inputs(self._copy_rows(index))
+                for name, old in previous.items():
+                    new = inspect.getattr_static(stage.model, name, None)
+                    if isinstance(new, numbers.Number | str) and new is not old and new != old:
+                        self._writers[f"{MODEL_ROOT}.{name}"] = 0
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
         self._begin_pass(StagePass(True, index))

@@ -1,0 +1,330 @@
+"""Code of the optimizer, the loss or `get_inputs` that is inactive on the example batch."""
+
+import argparse
+import contextlib
+import copy
+import optparse
+
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from livestage.compute.manifest import build_manifest
+from livestage.protocol.errors import InvalidInputError
+from tests.compute.components import Dense
+from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
+from tests.compute.pipeline import LocalPipeline
+from tests.compute.revisions import update_pipeline
+from tests.known_bugs.split_models import Sequence
+from tests.known_bugs.test_split_models import BATCHES, create_job
+
+
+class Base(Sequence):
+    def __init__(self, kind="", rate=0.1):
+        super().__init__()
+        self.kind, self.rate = kind, rate
+
+    def build_unsplit(self):
+        return nn.Sequential(Dense(), Dense())
+
+    def compute_loss_weight(self, batch):
+        return len(batch["target"])
+
+
+class WarmUp(Base):
+    def create_scheduler(self, optimizer):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min(1, step / 500))
+
+
+class LayerSettings(WarmUp):
+    def create_optimizer(self, module):
+        groups = [
+            {"params": layer.parameters(), "lr": 2e-5 / (1 + int(name))} | {self.kind: 2e-5 / (1 + index)}
+            for index, (name, layer) in enumerate(module.named_children())
+        ]
+        return torch.optim.AdamW(groups)
+
+
+@pytest.mark.parametrize("key", ["lr", "weight_decay"])
+def test_setting_by_position_is_refused_during_a_warm_up(key):
+    with pytest.raises(InvalidInputError, match=f"{key}.* of '1.linear.weight'.*by position"):
+        build_manifest(create_job(LayerSettings, kind=key))
+
+
+def test_setting_by_name_is_accepted():
+    build_manifest(create_job(LayerSettings, kind="label"))
+
+
+class Clipping(WarmUp):
+    def create_optimizer(self, module):
+        parameters = list(module.parameters())
+        optimizer = (torch.optim.SGD if self.kind == "sgd" else torch.optim.AdamW)(parameters, lr=2e-5)
+
+        def clip_gradients(*_):
+            for group in parameters if self.kind == "each" else [parameters]:
+                norm = nn.utils.clip_grad_norm_(group, 1e30 if self.kind == "assert" else 50)
+                assert self.kind != "assert" or norm < 50
+
+        optimizer.register_step_pre_hook(clip_gradients)
+        return optimizer
+
+
+@pytest.mark.parametrize("kind", ["sgd", "adam"])
+def test_inactive_clipping_by_a_global_norm_is_refused(kind):
+    with pytest.raises(InvalidInputError, match=r"large gradient.*max_gradient_norm"):
+        build_manifest(create_job(Clipping, kind=kind))
+
+
+@pytest.mark.parametrize(("kind", "max_gradient_norm"), [("each", None), ("assert", None), ("adam", 1.0)])
+def test_clipping_that_is_independent_of_the_split_is_accepted(kind, max_gradient_norm):
+    build_manifest(replace(create_job(Clipping, kind=kind), max_gradient_norm=max_gradient_norm))
+
+
+class ReferringLayer(Dense):
+    def __init__(self, other):
+        super().__init__()
+        self.others = [other]
+
+    def forward(self, values):
+        return super().forward(values) + self.others[0](values).detach()
+
+
+class EncodedTarget(WarmUp):
+    def build_unsplit(self):
+        encoder = Dense().requires_grad_(self.kind != "frozen")
+        if self.kind == "layer":
+            return nn.Sequential(encoder, ReferringLayer(encoder))
+        self.encoder = copy.deepcopy(encoder) if self.kind == "copy" else encoder
+        return nn.Sequential(encoder, Dense())
+
+    def compute_loss(self, output, batch):
+        target = (
+            batch["target"] if self.kind in ("unused", "layer") else self.encoder(batch["target"]).detach()
+        )
+        return (output - target).square().mean()
+
+    def create_optimizer(self, module):
+        rates = {"0": 0.0 if self.kind == "zero_rate" else 2e-5, "1": 2e-5}
+        return torch.optim.AdamW(
+            [{"params": item.parameters(), "lr": rates[name]} for name, item in module.named_children()]
+        )
+
+
+@pytest.mark.parametrize("kind", ["loss", "layer"])
+def test_read_of_a_slowly_trained_layer_of_another_stage_is_refused(kind):
+    with pytest.raises(InvalidInputError, match="reads another stage's layer"):
+        build_manifest(create_job(EncodedTarget, kind=kind))
+
+
+@pytest.mark.parametrize("kind", ["frozen", "copy", "unused", "zero_rate"])
+def test_reference_to_a_constant_or_unused_layer_is_accepted(kind):
+    build_manifest(create_job(EncodedTarget, kind=kind))
+
+
+class AnnealedLayer(nn.Module):
+    temperature = 1.0
+
+    def forward(self, values):
+        return values / self.temperature
+
+
+class FrozenAnnealing(Base):
+    def build_unsplit(self):
+        frozen = nn.Identity() if self.kind == "no_parameters" else Dense().requires_grad_(False)
+        return nn.Sequential(nn.Sequential(frozen, AnnealedLayer()), Dense())
+
+    def build_stage(self, stage, stage_count):
+        return self.build_unsplit()[2 * stage // stage_count : 2 * (stage + 1) // stage_count]
+
+    def create_optimizer(self, module):
+        optimizer = torch.optim.SGD(filter(lambda item: item.requires_grad, module.parameters()), lr=0.1)
+
+        def anneal_temperature(*_):
+            for layer in module.modules():
+                if isinstance(layer, AnnealedLayer):
+                    layer.temperature *= 0.9
+
+        def log_norm(*_):
+            print(torch.stack([item.norm() for item in module.parameters() if item.requires_grad]).norm())
+
+        if self.kind != "no_hook":
+            optimizer.register_step_post_hook(log_norm if self.kind == "log" else anneal_temperature)
+        return optimizer
+
+
+@pytest.mark.parametrize("kind", ["frozen", "no_parameters", "log"])
+def test_optimizer_hook_runs_in_a_stage_without_trainable_parameters(tmp_path, kind):
+    assert_equals_unsplit(start_pipeline(job := create_job(FrozenAnnealing, kind=kind)), BATCHES, tmp_path)
+    assert_restarts_keep_the_bits(job, BATCHES[:3], tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected"), [("frozen", "no_hook", 0.9), ("no_hook", "frozen", 0.81)]
+)
+def test_update_adds_or_removes_the_hook_of_a_frozen_stage(old, new, expected):
+    pipeline = LocalPipeline(create_job(FrozenAnnealing, kind=old))
+    pipeline.run_step(BATCHES[0])
+    update_pipeline(pipeline, kind=new)
+    for batch in BATCHES[:2]:
+        pipeline.run_step(batch)
+    assert pipeline.executors[0].module[0][1].temperature == pytest.approx(expected)
+
+
+def normalize_rows(optimizer, *_):
+    for parameter in optimizer.param_groups[0]["params"]:
+        parameter.detach().div_(parameter.detach().norm(dim=-1, keepdim=True))
+
+
+def decay_weights(optimizer):
+    for parameter in optimizer.param_groups[0]["params"]:
+        parameter.detach().sub_(optimizer.param_groups[0]["lr"])
+
+
+class ConstrainedAdam(torch.optim.Adam):
+    def step(self):
+        super().step()
+        normalize_rows(self)
+
+
+class Constrained(Base):
+    def create_optimizer(self, module):
+        optimizer_class = ConstrainedAdam if self.kind == "subclass" else torch.optim.Adam
+        optimizer = optimizer_class(module.parameters(), lr=self.rate)
+        if self.kind == "decay":
+            optimizer.register_step_post_hook(lambda *_: decay_weights(optimizer))
+        elif self.kind == "decay_and_constraint":
+            optimizer.register_step_post_hook(lambda *_: decay_weights(optimizer))
+            optimizer.register_step_post_hook(normalize_rows)
+        elif self.kind == "second_optimizer":
+            second = torch.optim.SGD(module.parameters(), lr=self.rate)
+            optimizer.register_step_post_hook(lambda *_: second.step())
+        elif self.kind != "subclass":
+            getattr(optimizer, f"register_step_{self.kind}_hook")(normalize_rows)
+        return optimizer
+
+    def create_scheduler(self, optimizer):
+        return torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "pre",
+        "post",
+        "subclass",
+        "decay",
+        "second_optimizer",
+        pytest.param(
+            "decay_and_constraint",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the constraint is scaled too"
+            ),
+        ),
+    ],
+)
+def test_learning_rate_scale_keeps_a_weight_constraint(tmp_path, kind):
+    weights = []
+    for rate, scale in ((0.01, 3.0), (0.03, 1.0)):
+        pipeline = LocalPipeline(create_job(Constrained, kind=kind, rate=rate))
+        for batch in BATCHES:
+            pipeline.run_step(batch, learning_rate_scale=scale)
+        weights.append(copy.deepcopy(pipeline.load_weights(tmp_path)))
+    torch.testing.assert_close(*weights, rtol=1e-4, atol=1e-5)
+
+
+class InputScale(Base):
+    scale = 1.0
+
+    def get_inputs(self, batch):
+        if batch["features"].max() > 5 and self.kind != "disabled":
+            self._set_scale(2.0)
+        return batch["features"] / self.scale
+
+    def _set_scale(self, scale):
+        self.scale = scale
+
+    def compute_loss(self, output, batch):
+        if self.kind == "unread":
+            return super().compute_loss(output, batch)
+        return super().compute_loss(output * self.scale, batch)
+
+
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_number_that_get_inputs_stores_for_the_loss_halts_but_replays(shard_count):
+    pipeline = start_pipeline(create_job(InputScale, shard_count, shard_count))
+    pipeline.run_step(BATCHES[0])
+    with pytest.raises(InvalidInputError, match=r"stage 0 changes model\.scale and stage 1 reads it"):
+        pipeline.run_step(BATCHES[1])
+    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
+        executor.is_replaying = True
+    replaying.run_step(BATCHES[1])
+
+
+@pytest.mark.parametrize("kind", ["disabled", "unread"])
+def test_number_that_is_unchanged_or_unread_trains(tmp_path, kind):
+    assert_equals_unsplit(pipeline := start_pipeline(create_job(InputScale, kind=kind)), BATCHES, tmp_path)
+    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
+        executor.is_replaying = True
+    for batch in BATCHES:
+        replaying.run_step(batch)
+    assert replaying.results == pipeline.results
+
+
+class LossFeedback(InputScale):
+    def compute_loss(self, output, batch):
+        if batch["features"].max() > 5:
+            self.scale = 2.0
+        return Base.compute_loss(self, output, batch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no payload names a number of the model object")
+def test_number_that_the_loss_stores_for_get_inputs_trains_or_is_refused(tmp_path):
+    with contextlib.suppress(InvalidInputError):
+        assert_equals_unsplit(start_pipeline(create_job(LossFeedback, kind="disabled")), BATCHES, tmp_path)
+
+
+class CountingLayer(Dense):
+    def __init__(self, settings):
+        super().__init__()
+        self.settings, settings.step = settings, 0
+
+    def forward(self, values):
+        self.settings.step += 1
+        return super().forward(values) * (1 + (self.settings.step > 4))
+
+
+class ForeignCounter(Base):
+    def build_unsplit(self):
+        settings = argparse.Namespace() if self.kind == "namespace" else optparse.Values()
+        return nn.Sequential(CountingLayer(settings), Dense())
+
+
+def test_counter_in_an_argparse_namespace_is_part_of_the_state(tmp_path):
+    assert_equals_unsplit(
+        start_pipeline(job := create_job(ForeignCounter, kind="namespace")), BATCHES, tmp_path
+    )
+    assert_restarts_keep_the_bits(job, BATCHES, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no effect in the acceptance test")
+def test_counter_in_another_library_is_restored_or_refused(tmp_path):
+    with contextlib.suppress(InvalidInputError):
+        build_manifest(job := create_job(ForeignCounter))
+        assert_restarts_keep_the_bits(job, BATCHES, tmp_path)
+
+
+class LossHistory(Base):
+    def __init__(self, kind):
+        super().__init__(kind)
+        self.history = {"train": {"loss": []}} if kind == "built" else {}
+
+    def compute_loss(self, output, batch):
+        for name in ("loss", "error"):
+            self.history.setdefault("train", {}).setdefault(name, []).append("x" * 100_000)
+        return super().compute_loss(output, batch)
+
+
+@pytest.mark.parametrize("kind", ["built", "lazy"])
+def test_list_in_a_dict_becomes_write_only(tmp_path, kind):
+    assert_restarts_keep_the_bits(create_job(LossHistory, kind=kind), BATCHES, tmp_path)
