@@ -454,6 +454,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Saturated holders starve their stage's copies (open)](bugs/saturated-holders-starve-copies.md)
 - [Shards discarded an attribute that the update assigned](bugs/shards-discard-updated-attribute.md)
 - [Shards dropped a counter's increments](bugs/shards-drop-buffer-updates.md)
+- [A counter in an `argparse.Namespace` was not restored](bugs/namespace-counter-not-restored.md)
+- [The loss read a number that only stage 0 had assigned](bugs/input-number-read-stale.md)
+- [A history list in a dict halted the job](bugs/list-in-dict-halts-job.md)
+- [A learning-rate scale broke weight constraints](bugs/rate-scale-breaks-constraint.md)
+- [A frozen stage never ran the optimizer's hooks](bugs/frozen-stage-misses-step-hook.md)
+- [The loss read an untrained copy of another stage's layer](bugs/loss-reads-untrained-copy.md)
+- [Clipping by a global norm was accepted while it was inactive](bugs/inactive-global-clip-accepted.md)
+- [A warm-up hid wrong optimizer settings](bugs/warm-up-hides-optimizer-settings.md)
 - [Short gaps in all heartbeats caused failovers on saturated links](bugs/short-heartbeat-gaps-cause-failovers.md)
 - [Snapshots were deleted for one that could not be taken](bugs/snapshots-deleted-without-replacement.md)
 - [Spares that reached no holder delayed a healthy one](bugs/unreachable-spares-delay-recovery.md)

@@ -9,7 +9,9 @@
 - **Rejected:** dropping every created array loses lazily created averages. Digests of the layers' numbers would differ between holders if one is a start time.
 - **Fix, for an update of options:** the command runs the example batch, and so needs no reading of the source. An attribute that a second step keeps, and that a third step creates again from other inputs, is a cache. The update is refused if the new revision computes other results with that cache than without it. No state is dropped, so a mistake of this test loses nothing.
   `test_update_that_a_cache_would_ignore_is_refused` and `test_update_without_a_stale_cache_is_accepted` show it.
-- **Cost:** such an update builds each stage twice more, and runs up to five steps of four rows. State that starts from the changed option, and that only a rare branch updates, is refused too.
-- **Open, found by the independent test of that fix:** resetting the attribute does not refill a cache whose condition reads a buffer or a call count, and a buffer that is filled in place is not examined: `test_cache_with_a_buffer_gets_the_new_option_or_is_refused`. A model that rejects four rows is not tested. No wider test was tried, since this one already refuses trained state: `test_update_of_the_start_of_a_running_maximum_is_accepted`.
+- **Cost:** such an update builds each stage twice more, and runs up to six steps of four rows. State that starts from the changed option, and that only a rare branch updates, is refused too.
+- **Second fix:** resetting one attribute did not refill a cache whose condition reads a buffer or a call count, and buffers were not examined. The test now fills the cache from all built values under the new options, and puts that value into the continued state. A model that rejects four rows gets the whole example batch. A tensor that the second step writes, even with equal values, is no cache, so a running maximum is accepted: `test_cache_with_a_buffer_or_a_call_count_is_refused`, `test_update_of_the_start_of_a_running_maximum_is_accepted`.
+- **Open:** a maximum that is written only when it rises behaves as a cache on every batch that the test has, and is refused.
 - **Open:** a successor and a code update lack the old code. The new code with the old options would refuse the remedy, a renamed attribute. Comparing an export's attribute with a new one would refuse rarely updated state, also with unchanged options.
+  No exact rule exists for a stored state: if a rare batch halves the table, a job with a gain of 2 and one such batch stores the same table as a job with a gain of 1. A successor with a gain of 2 must keep the first and refill the second.
 - **Test:** `test_update_refills_a_cache_that_depends_on_an_option` and `test_cache_gets_the_new_option` are expected to fail. The other tests of `tests/compute/test_stale_caches.py` have the state that a fix must keep.
