@@ -1,18 +1,22 @@
 """A coordinator leads, counts and serves only with the log and the queue that its store describes."""
 
+import errno
 from collections.abc import Iterator
+from unittest.mock import Mock
 
 import pytest
 
 from livestage.coordinator.consensus.lineage import MAX_ENDED_TERMS, Lineage
+from livestage.coordinator.consensus.peers import WORKER_TIMEOUT_S
 from livestage.coordinator.errors import UnavailableError
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.messages import Heartbeat
 from livestage.protocol.records import ControlKind
-from livestage.protocol.replication import StoreWitness
 from livestage.storage.log import LOG_DIRECTORY
 from livestage.storage.log_pending import list_pending_batches, write_pending_batch
 from livestage.storage.store_copy_file import STORE_COPY_FILES
-from tests.coordinator.calls import call_method, get_followers
+from livestage.worker import witness_keeper
+from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.simulation.executor import NORMAL_BATCH
 from tests.simulation.node import Node
 from tests.simulation.settings import Settings
@@ -237,10 +241,40 @@ def test_workers_witness_the_last_acknowledgement(
     assert_refusal(fleet.simulation, "acknowledged data is missing")
 
 
-def test_batch_is_accepted_although_no_worker_stores_a_witness(fleet: StoppedFleet) -> None:
+@pytest.mark.parametrize("fault", ["slow_disks", "hung_disks", "isolated_leader"])
+def test_live_workers_witness_an_acknowledgement_however_late(fleet: StoppedFleet, fault: str) -> None:
+    """With `hung_disks`, the term changes, and the next leader answers the repeated request."""
+    simulation, cluster = fleet.simulation, fleet.cluster
+    fleet.boot_nodes(cluster.coordinators + cluster.workers, "current")
+    leader = fleet.get_leader()
+    simulation.scheduler.run_for(5)
+    fleet.save_images("saved")
+    if fault == "isolated_leader":
+        drop_messages(simulation, Heartbeat).receivers = frozenset([leader.name])
+        simulation.scheduler.run_for(WORKER_TIMEOUT_S + 0.1)
+    else:
+        for node in cluster.workers:
+            node.disk_slowdown = 1e6
+            duration_s = 3 if fault == "slow_disks" else 28
+            simulation.scheduler.call_later(duration_s, setattr, node, "disk_slowdown", 1.0)
+    if isinstance(result := fleet.submit_batch("last"), Exception):
+        if fault == "hung_disks":
+            nodes = [machine.node for machine in fleet.list_machines()]
+            wait_until(simulation, lambda: any("Check the disks" in str(n.find_refusal()) for n in nodes))
+        result = fleet.submit_batch("last")
+    assert result == fleet.head + 1
+    restore_all_coordinators(fleet)
+    assert_refusal(simulation, "acknowledged data is missing")
+
+
+def test_batch_is_accepted_although_no_worker_stores_a_witness(
+    fleet: StoppedFleet, monkeypatch: pytest.MonkeyPatch
+) -> None:
     fleet.boot_nodes(fleet.cluster.coordinators + fleet.cluster.workers, "current")
-    drop_messages(fleet.simulation, StoreWitness)
+    monkeypatch.setattr(witness_keeper, "write_witness", Mock(side_effect=OSError(errno.ENOSPC, "full")))
     assert fleet.submit_batch("next") == fleet.head + 1
+    fleet.run_elections(1)
+    assert fleet.submit_batch("last") == fleet.head + 2
 
 
 @pytest.mark.xfail(

@@ -203,6 +203,8 @@ class Node:
         is_starting_term = self._replicated_store is not None and self.leader is None
         if is_starting_term and absent_peers and not self.peers.count_workers():
             return f"a new leader needs every coordinator or one worker. Start {absent_peers}"
+        if is_starting_term and (problem := self.witnesses.describe_stalled_wait()):
+            return problem
         if self.has_other_history:
             return (
                 f"{self._context.name} has a history that the operator did not choose. Stop it, rename its "
@@ -445,6 +447,7 @@ class Node:
         verdict = self.witnesses.handle_report(sender, witness)
         if verdict is Verdict.VALID:
             self.peers.record_worker(sender)
+            self.witnesses.record_failed_write(sender, heartbeat.failed_witness_position)
             version = heartbeat.coordinator_set_version
             self._announcer.handle_worker_version(sender, version, is_leader=self.leader is not None)
         self._handle_witnesses()

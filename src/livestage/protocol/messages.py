@@ -15,7 +15,7 @@ from livestage.protocol.revisions import Proposal, ProposalResult
 from livestage.protocol.revocations import RevocationList
 from livestage.protocol.shards import ShardResult, StepAssignment, SumResult
 from livestage.protocol.state import StateDescriptor
-from livestage.protocol.witness import Witness
+from livestage.protocol.witness import Position, Witness
 
 PROTOCOL_VERSION = 3
 NO_VERSION = -1
@@ -176,6 +176,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The newest probe that a holder of each adjacent stage has answered. `None` from earlier releases."""
     reached_holders: tuple[str, ...] = ()
     """The holders of adjacent stages that have answered since `answered_probe` was requested."""
+    failed_witness_position: Position = Position()
+    """That of the last witness whose write has ended, if it failed."""
 
 
 class ReportRevocations(Message, frozen=True):

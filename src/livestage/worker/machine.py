@@ -387,6 +387,7 @@ class WorkerMachine:
             is_lease_requested=view is not None and self._revocations.is_renewal_due,
             proposal_result=self._revisions.get_proposal_result(session),
             witness=self._witnesses.durable_witness,
+            failed_witness_position=self._witnesses.failed_position,
             coordinator_set_version=self._coordinators.version,
             uptime_s=0.0 if view else max(0.0, self._outbox.now - self._start_time),
         )

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.replication import DiscardWitness
-from livestage.protocol.witness import NO_WITNESS, Witness
+from livestage.protocol.witness import NO_WITNESS, Position, Witness
 from livestage.storage.witness_file import write_witness
 from livestage.storage.worker_disk import move_stage_files
 from livestage.worker.actions import DiskTask, Outbox
@@ -27,6 +27,7 @@ class WriteWitness(DiskTask):
 class WitnessKeeper:
     def __init__(self, outbox: Outbox) -> None:
         self.durable_witness = NO_WITNESS
+        self.failed_position = Position()
         self._discard: WriteWitness | None = None
         self._outbox = outbox
         self._newest_write: WriteWitness | None = None
@@ -65,6 +66,7 @@ class WitnessKeeper:
 
     def finish_write(self, task: WriteWitness, error: Exception | None) -> None:
         """The coordinator repeats a witness whose write failed."""
+        self.failed_position = Position() if error is None else task.witness.position
         if error is None:
             self.durable_witness = task.witness
         if self._discard is task:

@@ -6,7 +6,8 @@ include more than a majority:
 - A transaction takes effect when every coordinator has it, or a majority has it and a worker its witness.
   Non-voters are included, so this holds for both the old and the new voters of a change.
 - All coordinators can be restored together. So a transaction that a client is told of waits for a worker
-  even then, unless none is heard or none stores the witness within `WITNESS_TIMEOUT_S`.
+  even then, unless each worker is silent or has failed to write the witness. So do later transactions, until
+  a worker has one: the first of a term lets the leader answer a request that a client repeats.
 - A coordinator that has started counts when it has heard the workers (see `StartGate`), and lacks nothing
   that they witnessed.
 
@@ -29,8 +30,6 @@ WITNESS_COUNT = 8
 """How many workers get a witness that a transaction waits for. All others get one each second."""
 STRAGGLER_TIMEOUT_S = 0.02
 """How long a transaction waits for the last live coordinators and its first worker alone."""
-WITNESS_TIMEOUT_S = 1.0
-"""Batches and commands must still be accepted while all workers are down, or cannot write."""
 
 
 class Witnesses:
@@ -45,10 +44,12 @@ class Witnesses:
         self._review_basis: object = None
         self._reported_positions: dict[str, Position] = {}
         """Of each node's last witness."""
+        self._failed_workers: set[str] = set()
+        """Those that have failed to write the waiter's witness."""
         self._waiter: tuple[Witness, Callable[[], None]] | None = None
         self._wait_start_time = 0.0
-        self._witness_deadline = 0.0
-        """Until then, the copies of all coordinators do not release the waiter."""
+        self._is_worker_awaited = False
+        """While true, the copies of all coordinators do not release the waiter."""
 
     def handle_report(self, node: str, witness: Witness) -> Verdict:
         """Take the witness that a worker or a coordinator has on its disk."""
@@ -60,6 +61,10 @@ class Witnesses:
         elif node in self._unverifiable or len(self._unverifiable) < MAX_REGISTRATION_COUNT:
             self._unverifiable[node] = witness
         return verdict
+
+    def record_failed_write(self, worker: str, position: Position) -> None:
+        if self._waiter is not None and position == self._waiter[0].position:
+            self._failed_workers.add(worker)
 
     def get_unverifiable_reports(self) -> dict[str, Witness]:
         """Review them first: the copy may since have got the key, an operator's choice or a revocation."""
@@ -111,11 +116,13 @@ class Witnesses:
     def wait_for_witness(self, witness: Witness, callback: Callable[[], None]) -> None:
         """Call `callback` when the transaction of `witness`, which a majority has, takes effect."""
         waiter = self._waiter = (witness, callback)
-        self._wait_start_time = self._context.get_time()
-        is_worker_awaited = witness.acknowledged_position == witness.position and self._peers.count_workers()
-        self._witness_deadline = self._context.get_time() + (WITNESS_TIMEOUT_S if is_worker_awaited else 0.0)
+        self._wait_start_time, self._failed_workers = self._context.get_time(), set()
+        self._is_worker_awaited = self._should_await_worker(witness)
 
         def repeat_witness() -> None:
+            if self._waiter is waiter:
+                self._is_worker_awaited = self._should_await_worker(witness)
+                self.release_waiter()
             if self._waiter is waiter:
                 self._send_witness(witness, WITNESS_COUNT)
                 self._context.environment.call_later(TIMEOUTS.tick_s, repeat_witness)
@@ -123,7 +130,7 @@ class Witnesses:
         self.release_waiter()
         if self._waiter is waiter:
             delay_s = 0.0 if self._peers.list_absent_peers() else STRAGGLER_TIMEOUT_S
-            if is_worker_awaited and delay_s:
+            if self._is_worker_awaited and delay_s:
                 self._send_witness(witness, 1)  # Each recipient answers with a heartbeat.
             self._context.environment.call_later(delay_s, repeat_witness)
 
@@ -131,9 +138,33 @@ class Witnesses:
         """Return the seconds for which a transaction has waited for its witness, or 0."""
         return 0.0 if self._waiter is None else self._context.get_time() - self._wait_start_time
 
+    def describe_stalled_wait(self) -> str | None:
+        if self.get_wait_duration() < TIMEOUTS.demotion_s or not (workers := self._list_pending_workers()):
+            return None
+        return (
+            f"{self._context.name} waits for a worker to store the witness of a transaction. Check the disks "
+            f"of {format_names(sorted(workers))}, stop those workers, or start another"
+        )
+
+    def _should_await_worker(self, witness: Witness) -> bool:
+        """Return whether no worker has witnessed `witness.acknowledged_position`, and one still may."""
+        position, workers = witness.acknowledged_position, self._peers.list_workers()
+        reported = {Position(), *(self._reported_positions.get(name, Position()) for name in workers)}
+        if any(item >= position and self._copy.contains(item) for item in reported):
+            return False
+        is_outnumbered = len(workers) < self._peers.get_highest_worker_count()
+        return is_outnumbered or bool(self._list_pending_workers())
+
+    def _list_pending_workers(self) -> list[str]:
+        return [name for name in self._peers.list_workers() if name not in self._failed_workers]
+
     def _send_witness(self, witness: Witness, worker_count: int) -> None:
-        environment, workers = self._context.environment, self._peers.list_workers()
-        for worker in environment.random.sample(workers, min(worker_count, len(workers))):
+        environment, workers = self._context.environment, self._list_pending_workers()
+        recipients = environment.random.sample(workers, min(worker_count, len(workers)))
+        if retry_count := worker_count - len(recipients):
+            failed = [name for name in self._peers.list_workers() if name not in recipients]
+            recipients += environment.random.sample(failed, min(retry_count, len(failed)))
+        for worker in recipients:
             # A worker that overwrote another history's witness would keep that history's state.
             if self._copy.contains(self._reported_positions.get(worker, Position())):
                 environment.send(worker, StoreWitness(witness, is_awaited=True))
@@ -148,10 +179,7 @@ class Witnesses:
             for peer in self._peers.heartbeats.values()
         )
         if (
-            (
-                copy_count > len(self._context.peer_names)
-                and self._context.get_time() >= self._witness_deadline
-            )
+            (copy_count > len(self._context.peer_names) and not self._is_worker_awaited)
             or self._copy.confirmed == witness  # A worker has reported it.
             or (self._copy.lineage.is_new and schema.MEMBERSHIP_KEY not in self._copy.values)
         ):
