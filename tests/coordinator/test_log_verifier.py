@@ -290,17 +290,27 @@ def test_batch_that_was_accepted_without_workers_is_missed_after_a_restore(fleet
     assert (status := fleet.get_status()) is None or status.tail == step
 
 
-DROPPED_TERM_MARK = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the store has no record of the term in which the histories forked",
-)
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_job_continues_when_a_coordinator_returns_after_many_terms(
+    fleet: StoppedFleet, monkeypatch: pytest.MonkeyPatch, is_archived: bool
+) -> None:
+    fleet.boot_nodes(fleet.cluster.coordinators + fleet.cluster.workers, "current")
+    fleet.get_leader()
+    fleet.stop_nodes([absent := fleet.cluster.coordinators[0]])
+    if not is_archived:
+        monkeypatch.setattr(Lineage, "archive_oldest_term", lambda *_: {})
+    fleet.run_elections(MAX_ENDED_TERMS + 4)
+    fleet.cluster.start_node(absent)
+    fleet.simulation.scheduler.run_for(10)
+    step = fleet.commit_batch("next")
+    if not is_archived:
+        assert_log_is_withheld(fleet, absent)
+        assert any("history show" in str(item.disk_problem) for item in fleet.get_status().coordinators)
+        fleet.boot_nodes([absent], "empty")
+    fleet.assert_one_history(step + 1)
 
 
-@pytest.mark.parametrize(
-    ("is_archived", "is_committed"),
-    [(True, False), (False, True), pytest.param(False, False, marks=DROPPED_TERM_MARK)],
-)
+@pytest.mark.parametrize(("is_archived", "is_committed"), [(True, False), (False, True), (False, False)])
 def test_batch_of_a_second_history_is_reported_after_many_terms(
     fleet: StoppedFleet, monkeypatch: pytest.MonkeyPatch, is_archived: bool, is_committed: bool
 ) -> None:
@@ -324,6 +334,7 @@ def test_batch_of_a_second_history_is_reported_after_many_terms(
     fleet.simulation.scheduler.run_for(3)
     fleet.boot_nodes([node for node in nodes if node.process is None], "current", duration_s=20)
     assert any(machine.node.find_history_problem() for machine in fleet.list_machines())
+    assert all("second" in item.node.copy.get_state().producers for item in fleet.list_machines()[:2])
 
 
 @pytest.mark.xfail(strict=True, reason="an old fleet cannot be told from a current one with dead servers")

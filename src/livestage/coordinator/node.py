@@ -206,8 +206,11 @@ class Node:
         if is_starting_term and (problem := self.witnesses.describe_stalled_wait()):
             return problem
         if self.has_other_history:
+            reason = "the operator did not choose"
+            if self.copy.is_unrecorded:
+                reason = "may not be the job's, since an earlier release kept no record of its term"
             return (
-                f"{self._context.name} has a history that the operator did not choose. Stop it, rename its "
+                f"{self._context.name} has a history that {reason}. Stop it, rename its "
                 "data_directory, start it, and pass the renamed directory to `livestage history carry-over`"
             )
         if not self.election.has_read_store:

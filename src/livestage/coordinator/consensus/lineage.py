@@ -81,14 +81,18 @@ class Lineage(Struct, frozen=True, array_like=True):
     def contains(self, position: Position, values: dict[str, bytes]) -> bool:
         """Return whether `position` is this one or led to it. `values` are the contents with this lineage."""
         ends: tuple[Position, ...] = (self.position, *self.ended_terms, Position())
-        if len(self.ended_terms) == MAX_ENDED_TERMS and 0 < position.term < self.ended_terms[0].term:
+        if self._has_dropped_term(position.term):
             # An earlier release dropped terms without archiving them. Its workers keep witnesses of those,
-            # and must not stop the job. `LogVerifier` still compares a coordinator's log.
+            # and must not stop the job. A coordinator of such a term keeps its copy (see `StoreCopy`).
             ends = (_find_archived_end(values, position.term) or position,)
         return any(
             (end.term, end.incarnation) == (position.term, position.incarnation) and position <= end
             for end in ends
         )
+
+    def is_term_recorded(self, term: int, values: dict[str, bytes]) -> bool:
+        """Return whether `contains` is exact for the positions of `term`."""
+        return not self._has_dropped_term(term) or _find_archived_end(values, term) is not None
 
     def archive_oldest_term(self, next_term: int, values: dict[str, bytes]) -> dict[str, bytes]:
         """Return the puts that keep the term that a write of `next_term` drops from `ended_terms`."""
@@ -124,6 +128,9 @@ class Lineage(Struct, frozen=True, array_like=True):
 
     def is_authentic(self, witness: Witness) -> bool:
         return bool(self.witness_key) and hmac.compare_digest(witness.tag, self._compute_tag(witness))
+
+    def _has_dropped_term(self, term: int) -> bool:
+        return len(self.ended_terms) == MAX_ENDED_TERMS and 0 < term < self.ended_terms[0].term
 
     def _create_untagged_witness(self, head: int, tail: int) -> Witness:
         return Witness(self.position, head, tail, b"", self.recorded_acknowledgement)

@@ -66,7 +66,9 @@ class StoreCopy:
         self.pending_abandoned_terms: tuple[AbandonedTerm, ...] = ()
         """Abandoned by a command to this process, and not yet in `lineage`."""
         self.is_abandoned = False
-        """Whether the store's contents say that the operator chose another history."""
+        """Whether the store's contents say that the operator chose another history, or `is_unrecorded`."""
+        self.is_unrecorded = False
+        """Whether they have no record of the copy's term, so that it may be of another history."""
         self.write_problem: str | None = None
         self._state: StoredState | None = None
         self._contained_witnesses: set[Witness] = set()
@@ -208,8 +210,22 @@ class StoreCopy:
         is_outranked = missing is not None and missing.get_rank() > self.confirmed.get_rank()
         return has_missing and is_outranked and lineage.contains(own.acknowledged_position, values)
 
+    def _is_unrecorded_in(self, lineage: Lineage, values: dict[str, bytes]) -> bool:
+        """Return whether `lineage` cannot show that it has the transactions that this copy acknowledged."""
+        own = self.lineage
+        if own.is_new or own.witness_key != lineage.witness_key:
+            return False
+        if not lineage.is_term_recorded(own.term, values):
+            return True
+        is_confirmed_recorded = lineage.is_term_recorded(self.confirmed.position.term, values)
+        return not (is_confirmed_recorded or lineage.contains(own.position, values))
+
     def _replace_values(self, values: dict[str, bytes]) -> bool:
         leadership, lineage = schema.decode_leadership(values), schema.decode_lineage(values)
+        if self._is_unrecorded_in(lineage, values):
+            if not self.pending_abandoned_terms:
+                self.is_abandoned = self.is_unrecorded = True
+            return False
         is_term_valid = leadership == self.leadership or leadership.term > self.leadership.term
         if not (is_term_valid and self._can_change_to(lineage, values)) or lineage.is_partial:
             if not (lineage.contains(self.confirmed.position, values) or self.pending_abandoned_terms):
@@ -229,7 +245,7 @@ class StoreCopy:
             self.pending_abandoned_terms = tuple(
                 term for term in self.pending_abandoned_terms if term not in lineage.abandoned_terms
             )
-            self.is_abandoned = False
+            self.is_abandoned = self.is_unrecorded = False
             self._review_missing_witness()
             if (coordinator_set := self._decode_coordinators()) != self._context.coordinator_set:
                 self._context.set_coordinators(coordinator_set)

@@ -99,6 +99,8 @@ class LocalLog:
     def get_status(self) -> CoordinatorStatus:
         write_problem = self._copy.write_problem or self.replica.write_problem or self.pending.write_problem
         write_problem = write_problem or self._context.disk_lane.find_problem()
+        if self._copy.is_unrecorded:
+            write_problem = "its copy of the store may be of another history. Run `livestage history show`"
         if is_forked := self.verifier.is_log_forked():
             write_problem = "its log is of another history. Rename its data_directory"
         return CoordinatorStatus(
