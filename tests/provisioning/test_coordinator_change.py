@@ -15,10 +15,11 @@ from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.status import StoreMemberState
 from livestage.provisioning.coordinator_change import CoordinatorChange
-from livestage.provisioning.etcd_config import ETCD_JOIN_CONFIG_NAME
+from livestage.provisioning.etcd_config import ETCD_JOIN_CONFIG_NAME, ETCD_REVOCATION_LIST_NAME
 from livestage.provisioning.fleet import FLEET_NAME, FleetConfig, FleetCoordinator
 from livestage.testbed.cluster import LocalCluster
 from tests.operations.helpers import Producer, commit_batches, create_job
+from tests.provisioning.test_coordinator_revocation import list_accepted_keys
 
 pytestmark = pytest.mark.cluster
 
@@ -76,12 +77,16 @@ def test_add_remove_the_leader_and_move_while_training(tmp_path):
             wait_for_coordinators(cluster, names := names | {"coordinator-3"})
 
             edit_fleet(cluster, removed_name := cluster.get_leader())
+            assert not list(tmp_path.rglob(ETCD_REVOCATION_LIST_NAME))
             change_coordinators(cluster)
             cluster.wait_for_exit(f"{removed_name}-etcd")
             wait_for_coordinators(cluster, names := names - {removed_name})
 
             add_with_interruption(cluster, moved_name := min(names), 17050)
             wait_for_coordinators(cluster, names)
+            # Only the moved member has started since the removal.
+            assert list_accepted_keys(tmp_path, moved_name, tmp_path / "nodes" / removed_name) == []
+            assert len(list_accepted_keys(tmp_path, moved_name, tmp_path / "nodes" / max(names))) == 3
             change_coordinators(cluster)
             producer.wait_for_commits(3)
             commits = [client.wait_for_commit(step) for step in range(first_step, producer.steps[-1] + 1)]

@@ -37,6 +37,7 @@ def initialize_fleet(
         AUTHORITY_DIRECTORY,
         list_removed_credentials,
     )
+    from livestage.provisioning.etcd_revocations import describe_etcd_revocation
     from livestage.provisioning.fleet import (
         APPLIED_FLEET_PATH,
         FLEET_NAME,
@@ -70,6 +71,8 @@ def initialize_fleet(
                 f"To revoke the old keys of {format_names(obsolete_names)}, copy {OBSOLETE_KEYS_FILE} from "
                 f"{output_directory / AUTHORITY_DIRECTORY} to each coordinator, beside its node.crt."
             )
+        for message in describe_etcd_revocation(output_directory, reissued_names or ()):
+            print(message)
         if set(fleet.coordinators) != set(previous.coordinators):
             print(f"To change the job's coordinators, run: livestage change-coordinators {output_directory}")
         elif not (names or obsolete_names):

@@ -12,16 +12,20 @@ app = typer.Typer()
 
 @app.command()
 def revoke_certificate(
-    name: Annotated[str, typer.Argument(help="The name of a worker or an operator.")],
+    name: Annotated[str, typer.Argument(help="The name of a worker, an operator or a stopped coordinator.")],
     config: ConfigOption = None,
     is_forced: Annotated[
         bool,
         typer.Option(
-            "--force", help="Revoke an operator, a worker that is not registered, or a last holder."
+            "--force",
+            help="Revoke an operator, a coordinator, a worker that is not registered, or a last holder.",
         ),
     ] = False,
 ) -> None:
-    """Refuse a name's certificates on all nodes, permanently. A replacement needs a new name."""
+    """Refuse a name's certificates on all nodes, permanently. A replacement needs a new name.
+
+    A coordinator also has keys for etcd, which its removal with `change-coordinators` revokes.
+    """
     with create_client(config) as client:
         if not is_forced:
             status = client.get_status()
@@ -37,3 +41,5 @@ def revoke_certificate(
                     )
         client.revoke_certificate(name)
     print(f"Revoked {name}.")
+    if any(endpoint.name == name for endpoint in client.config.coordinators):
+        print("Its keys for etcd need further steps (docs/security.md#revoking-a-coordinator).")

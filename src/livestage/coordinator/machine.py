@@ -464,8 +464,7 @@ class Coordinator:
         def revoke(leader: Leader, done: ResultCallback[None]) -> None:
             for name in names:
                 _check_name("name", name)
-                if self.coordinator_set.find_endpoint(name) is not None:
-                    raise InvalidInputError(f"name {name!r} is a coordinator, which cannot be revoked")
+                self.get_node().revocations.check_revocable(name)
 
             def wait_for_nodes(error: LivestageError | None) -> None:
                 if error is None:

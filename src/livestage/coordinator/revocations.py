@@ -12,7 +12,9 @@ from livestage.coordinator.consensus.election import STORE_TIMEOUT_S
 from livestage.coordinator.consensus.peers import MAX_REGISTRATION_COUNT, Peers
 from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.context import Context
+from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.leader.term import Leader
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.replication import RequestRevocations
 from livestage.protocol.revocations import REVOCATION_LEASE_S, RevocationList, sign_revocations
 from livestage.protocol.timeouts import TIMEOUTS
@@ -77,6 +79,20 @@ class Revocations:
         counts = Counter(entry for report in self._reports.values() for entry in set(report.entries))
         return {entry for entry, count in counts.items() if 2 * count > len(self._heard_workers)}
 
+    def check_revocable(self, name: str) -> None:
+        """Raise unless the coordinators keep a live majority without `name`. A revocation is permanent."""
+        coordinator_set = self._context.coordinator_set
+        if coordinator_set.find_endpoint(name) is None:
+            return
+        live_names = {self._context.name, *self._peers.get_live_peers()}.difference(self.enforced.entries)
+        if name in live_names:
+            raise InvalidInputError(
+                f"name {name!r} is a live coordinator: stop it, or remove it with "
+                "`livestage change-coordinators`"
+            )
+        if not coordinator_set.is_majority(live_names):
+            raise UnavailableError(f"no majority of coordinators is live without {name!r}")
+
     def wait_for_nodes(self, entries: Collection[str], term: int, callback: Callable[[], None]) -> None:
         """Call `callback` once no node serves `entries`, which the leader of `term` has stored."""
         now = self._context.get_time()
@@ -107,7 +123,11 @@ class Revocations:
     def _is_list_confirmed(self, leader: Leader) -> bool:
         """A node of an earlier release reports no tag and has no lease, so waiting for it gains nothing."""
         heartbeats = [
-            *(self._peers.heartbeats.get(name) for name in self._context.peer_names),
+            *(
+                self._peers.heartbeats.get(name)
+                for name in self._context.peer_names
+                if name not in self.enforced.entries
+            ),
             *(
                 worker.heartbeat
                 for name, worker in leader.fleet.workers.items()

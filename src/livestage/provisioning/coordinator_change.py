@@ -20,8 +20,15 @@ from livestage.coordinator.stores.base import StoreUnavailableError
 from livestage.protocol.config_files import load_config, load_manifest
 from livestage.protocol.coordinator_set import CoordinatorChangeProgress, CoordinatorChangeRequest
 from livestage.protocol.errors import InvalidInputError
-from livestage.provisioning.credentials import AUTHORITY_DIRECTORY, ETCD_AUTHORITY_DIRECTORY
+from livestage.provisioning.credentials import AUTHORITY_DIRECTORY, ETCD_AUTHORITY_DIRECTORY, list_credentials
 from livestage.provisioning.etcd_membership import EtcdMembership
+from livestage.provisioning.etcd_revocations import (
+    describe_etcd_revocation,
+    list_etcd_key_owners,
+    record_etcd_keys,
+    revoke_etcd_keys,
+    write_etcd_revocation_list,
+)
 from livestage.provisioning.fleet import FLEET_NAME, MANIFEST_NAME, load_applied_fleet, write_coordinator_list
 from livestage.provisioning.fleet_config import FleetConfig
 from livestage.storage.files import lock_directory
@@ -71,6 +78,7 @@ class CoordinatorChange:
             else:
                 self._change_set(client, request)
             write_coordinator_list(self._directory, self.fleet)
+            self._revoke_removed_members()
 
     def replace_etcd_member(self, name: str) -> None:
         """This needs no leader, since etcd's CORRUPT alarm prevents an election."""
@@ -87,6 +95,16 @@ class CoordinatorChange:
 
         with lock_directory(self._directory / AUTHORITY_DIRECTORY):
             asyncio.run(self._run_with_etcd(replace_member))
+
+    def _revoke_removed_members(self) -> None:
+        """A member needs its keys until etcd has removed it."""
+        names = [host.name for host in self.fleet.coordinators]
+        record_etcd_keys(self._directory, list_credentials(self._directory, self.fleet))
+        removed_names = list_etcd_key_owners(self._directory).difference(names)
+        revoke_etcd_keys(self._directory, removed_names)
+        write_etcd_revocation_list(self._directory, names)
+        for message in describe_etcd_revocation(self._directory, removed_names):
+            self._report(message)
 
     async def _run_with_etcd(self, function: Callable[[EtcdMembership], Awaitable[None]]) -> None:
         authority = CertificateAuthority.load(self._directory / ETCD_AUTHORITY_DIRECTORY)

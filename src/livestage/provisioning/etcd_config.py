@@ -1,19 +1,21 @@
 """Writes the configuration files of the etcd member on a coordinator's host."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from livestage.protocol.config_files import replace_file
 from livestage.protocol.nodes import StoreConfig
 from livestage.provisioning.credentials import ETCD_CLIENT_PREFIX, ETCD_MEMBER_PREFIX
 from livestage.provisioning.fleet_config import FleetCoordinator, join_address
+from livestage.storage.files import sync_paths
 from livestage.transport.certificates import get_tls_paths
 from livestage.transport.sockets import parse_ip_address
 
 ETCD_CONFIG_NAME = "etcd.yaml"
 ETCD_NEW_CONFIG_NAME = "etcd-new.yaml"
 ETCD_JOIN_CONFIG_NAME = "etcd-join.yaml"
+ETCD_REVOCATION_LIST_NAME = "etcd-revoked.crl"
 
 
 def write_etcd_config(
@@ -46,8 +48,24 @@ def write_etcd_config(
 def write_etcd_member_list(directory: Path, members: Sequence[FleetCoordinator]) -> None:
     """Set the members in the files that create a member's data, and keep their other keys."""
     for path in (directory / ETCD_NEW_CONFIG_NAME, directory / ETCD_JOIN_CONFIG_NAME):
-        settings = json.loads(path.read_text()) | {"initial-cluster": _format_initial_cluster(members)}
-        replace_file(path, (json.dumps(settings, indent=2) + "\n").encode())
+        _update_settings(path, {"initial-cluster": _format_initial_cluster(members)})
+
+
+def enable_revocation_list(directory: Path) -> None:
+    """Name the list in each configuration file of `directory`. etcd refuses everyone if the list is missing.
+
+    etcd documents only flags for it, but decodes the file into a structure that has these fields.
+    """
+    keys = {key: {"CRLFile": ETCD_REVOCATION_LIST_NAME} for key in ("ClientTLSInfo", "PeerTLSInfo")}
+    for name in (ETCD_NEW_CONFIG_NAME, ETCD_JOIN_CONFIG_NAME, ETCD_CONFIG_NAME):
+        if (path := directory / name).exists():
+            _update_settings(path, keys)
+            sync_paths([path, directory])
+
+
+def _update_settings(path: Path, settings: Mapping[str, object]) -> None:
+    contents = json.loads(path.read_text()) | dict(settings)
+    replace_file(path, (json.dumps(contents, indent=2) + "\n").encode())
 
 
 def _format_initial_cluster(members: Sequence[FleetCoordinator]) -> str:

@@ -25,6 +25,7 @@ from livestage.provisioning.credentials import (
     list_removed_credentials,
 )
 from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, write_etcd_config, write_etcd_member_list
+from livestage.provisioning.etcd_revocations import revoke_etcd_keys, write_etcd_revocation_list
 from livestage.provisioning.fleet_config import (
     FleetConfig,
     FleetCoordinator,
@@ -168,6 +169,7 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
                 load_authority(directory / credential.authority_name).check_validity()
         record_key_ids(directory, list_credentials(directory, previous))
         withdraw_credentials(directory, replaced, removed)
+        revoke_etcd_keys(directory, [item.name for item in replaced])
         for name in added_names.intersection(worker.name for worker in fleet.workers):
             _delete_coordinator_files(directory / "nodes" / name)
         for credential in credentials:
@@ -187,6 +189,8 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
         if worker_names != [worker.name for worker in previous.workers]:
             write_worker_list(_get_paths(directory, fleet), worker_names)
         copy_obsolete_keys(directory, [directory / "nodes" / item.name for item in fleet.coordinators])
+        if added_coordinators or any(item.authority_name == ETCD_AUTHORITY_DIRECTORY for item in replaced):
+            write_etcd_revocation_list(directory, [item.name for item in fleet.coordinators])
         _publish_fleet(directory, fleet, [credential.directory for credential in credentials])
     return list(dict.fromkeys(credential.name for credential in credentials))
 

@@ -10,6 +10,7 @@ from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, ObsoleteKeys, format_key_cutoff, format_key_id
 from livestage.provisioning.credentials import AUTHORITY_DIRECTORY, Credential
+from livestage.provisioning.etcd_revocations import record_etcd_keys
 from livestage.storage.files import sync_paths
 from livestage.transport.certificates import MAX_CLOCK_SKEW, get_tls_paths, read_certificates
 
@@ -42,6 +43,7 @@ def record_key_ids(directory: Path, credentials: Collection[Credential]) -> None
     """Keep the ids of each name's keys with the authority, since its directory can be moved away or lost."""
     save_config(path := directory / _KEY_IDS_PATH, _collect_key_ids(directory, credentials))
     sync_paths([path, path.parent])
+    record_etcd_keys(directory, credentials)
 
 
 def _add_key_ids(

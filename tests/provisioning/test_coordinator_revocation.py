@@ -1,0 +1,131 @@
+"""A decommissioned coordinator loses its access to the nodes and to etcd."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from cryptography import x509
+from msgspec.structs import replace
+
+from livestage.protocol.errors import InvalidInputError
+from livestage.provisioning.credentials import ETCD_CLIENT_PREFIX, ETCD_MEMBER_PREFIX
+from livestage.provisioning.etcd_config import ETCD_REVOCATION_LIST_NAME
+from livestage.provisioning.etcd_revocations import describe_etcd_revocation
+from livestage.provisioning.fleet import (
+    FleetConfig,
+    FleetCoordinator,
+    FleetWorker,
+    create_fleet,
+    load_applied_fleet,
+    update_fleet,
+)
+from livestage.provisioning.probe import probe_server
+from livestage.testbed.cluster import LocalCluster
+from livestage.transport.certificates import get_tls_paths, read_certificates
+from livestage.transport.identity import CertificateRole, create_client_context
+from tests.commands import run_command
+from tests.coordinator.calls import call_method, get_followers
+from tests.operations.helpers import commit_batches, create_job
+from tests.operations.test_fleet import MANIFEST
+from tests.simulation.simulation import create_simulation
+
+HOSTS = tuple(FleetCoordinator(name=f"c{index}", host=f"127.0.0.{index}") for index in (1, 2, 3, 4))
+FLEET = FleetConfig(coordinators=HOSTS[:3], workers=(FleetWorker(name="w1", host="127.0.1.1"),))
+
+
+def list_accepted_keys(fleet_directory: Path, member_name: str, key_directory: Path) -> list[tuple[str, int]]:
+    """Return the file prefix and the port of each connection that the etcd member accepts."""
+    host = next(item for item in load_applied_fleet(fleet_directory).coordinators if item.name == member_name)
+
+    def is_accepted(prefix: str, port: int) -> bool:
+        context = create_client_context(get_tls_paths(key_directory, prefix))
+        context.check_hostname = False
+        return probe_server((host.host, port), CertificateRole.STORE_SERVER, context) is not None
+
+    connections = [
+        (ETCD_CLIENT_PREFIX, host.etcd_client_port),
+        (ETCD_MEMBER_PREFIX, host.etcd_client_port),
+        (ETCD_MEMBER_PREFIX, host.etcd_peer_port),
+    ]
+    return [item for item in connections if is_accepted(*item)]
+
+
+def read_serial_numbers(directory: Path) -> set[int]:
+    return {read_certificates(path)[0].serial_number for path in directory.glob("etcd-*node.crt")}
+
+
+def read_revoked_numbers(directory: Path) -> set[int]:
+    path = directory / ETCD_REVOCATION_LIST_NAME
+    assert all((path.name in item.read_text()) == path.exists() for item in directory.glob("etcd*.yaml"))
+    entries = x509.load_der_x509_crl(path.read_bytes()) if path.exists() else ()
+    return {entry.serial_number for entry in entries}
+
+
+def test_coordinator_key_can_be_revoked():
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        cluster, (follower, other) = simulation.cluster, get_followers(simulation)
+        cluster.kill_node(follower)
+        simulation.scheduler.run_for(1)
+        assert call_method(simulation, "revoke_names", [follower.name]) is None
+        for node in (other, leader := cluster.get_leader()):
+            assert follower.name in node.process.revoked
+            assert isinstance(call_method(simulation, "revoke_names", [node.name]), InvalidInputError)
+        cluster.start_node(follower)
+        cluster.kill_node(leader)
+        cluster.start_node(leader)
+        simulation.require_progress("restart")
+        assert cluster.get_leader() is not follower
+
+
+@pytest.mark.cluster
+@pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
+def test_etcd_refuses_the_old_keys_of_a_reissued_coordinator(tmp_path):
+    with LocalCluster(directory := tmp_path / "fleet", create_job(), 2, store="etcd") as cluster:
+        name = cluster.coordinator_names[0]
+        shutil.copytree(key_directory := directory / "nodes" / name, tmp_path / "old")
+        arguments = ("--reissue", name, "--fleet", directory / "fleet.toml", "--output", directory)
+        assert ETCD_REVOCATION_LIST_NAME in run_command("init", *arguments).stdout
+        cluster.kill_nodes(cluster.coordinator_names)
+        for member in cluster.coordinator_names:
+            cluster.start_node(member)
+        commit_batches(cluster.client, 2)
+        cluster.wait_for_status(lambda status: [item.problem for item in status.store_members] == [None] * 3)
+        for member in cluster.coordinator_names:
+            assert list_accepted_keys(directory, member, tmp_path / "old") == []
+            assert len(list_accepted_keys(directory, member, key_directory)) == 3
+
+
+def test_added_coordinator_gets_the_revocation_list(tmp_path):
+    create_fleet(tmp_path, MANIFEST, FLEET)
+    expected = set()
+    for _ in range(2):
+        assert read_revoked_numbers(tmp_path / "nodes/c2") == expected
+        expected |= read_serial_numbers(tmp_path / "nodes/c1")
+        shutil.rmtree(tmp_path / "nodes/c1")
+        update_fleet(tmp_path, FLEET, ["c1"])
+    update_fleet(tmp_path, replace(FLEET, coordinators=HOSTS))
+    assert len(expected) == 4 and read_revoked_numbers(tmp_path / "nodes/c4") == expected
+
+
+UNRECORDED_MARK = pytest.mark.xfail(strict=True, reason="no file has the certificates' serial numbers")
+
+
+@pytest.mark.parametrize("is_moved", [False, pytest.param(True, marks=UNRECORDED_MARK)])
+def test_etcd_keys_of_an_earlier_release_are_revoked(tmp_path, is_moved):
+    create_fleet(tmp_path, MANIFEST, FLEET)
+    expected = read_serial_numbers(tmp_path / "nodes/c1")
+    (tmp_path / "etcd-authority/serial-numbers.toml").unlink()
+    if is_moved:
+        shutil.rmtree(tmp_path / "nodes/c1")
+    update_fleet(tmp_path, FLEET, ["c1"])
+    assert read_revoked_numbers(tmp_path / "nodes/c2") == expected
+
+
+def test_unrecorded_etcd_keys_are_reported(tmp_path):
+    create_fleet(tmp_path, MANIFEST, FLEET)
+    (tmp_path / "etcd-authority/serial-numbers.toml").unlink()
+    shutil.rmtree(tmp_path / "nodes/c1")
+    update_fleet(tmp_path, FLEET, ["c1"])
+    (message,) = describe_etcd_revocation(tmp_path, ["c1"])
+    assert "livestage renew" in message
