@@ -171,6 +171,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A counter in local time peaked at the clock change](bugs/feed-counter-has-no-peak-at-the-clock-change.md)
 - [A counter lost the wraps that its faster polls showed](bugs/feed-wraps-within-a-slot.md)
 - [A cut between two stages needed two spares](bugs/cut-stage-boundary.md)
+- [A coordinator's keys could not be revoked](bugs/coordinator-keys-not-revocable.md)
 - [A cut-off follower served a revoked operator](bugs/cut-off-follower-served-revoked-operator.md)
 - [A cancelled rollback stalled training until its state was synced](bugs/cancelled-rollback-blocks-step-records.md)
 - [A damaged initial snapshot passed every check](bugs/damaged-initial-snapshot-verifies.md)
@@ -295,7 +296,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A scheduler's history halted an upgraded job](bugs/scheduler-history-halts-upgraded-job.md)
 - [A second copy made updates wait for a disk write](bugs/further-copy-stalls-updates.md)
 - [A second history was overwritten after 32 terms](bugs/second-history-after-32-terms.md)
-- [A second history's queued batch vanishes if an earlier release dropped its term](bugs/second-history-in-dropped-term.md)
+- [A second history's queued batch vanished if an earlier release had dropped its term](bugs/second-history-in-dropped-term.md)
 - [A short file was fed again after a rename](bugs/feed-short-file-renamed.md)
 - [A short file with a future time was never read](bugs/feed-future-modification-time.md)
 - [A shortened poll interval was read as repeats](bugs/feed-shortened-poll-interval.md)
@@ -363,6 +364,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An idle counter's first burst stopped the feed](bugs/feed-first-burst-of-an-idle-counter-is-fed.md)
 - [An interrupted first `cluster up` could not restart](bugs/interrupted-cluster-up.md)
 - [An interrupted rollback committed without its `--retrain`](bugs/interrupted-rollback-commits.md)
+- [An acknowledgement did not wait for a slow worker's witness](bugs/late-witness-not-awaited.md)
 - [An old fleet starts a second history by itself](bugs/second-history-from-old-fleet.md)
 - [An optimizer that selects parameters by name was refused](bugs/optimizer-name-filter-is-refused.md)
 - [An optimizer's integer key halted an upgraded job](bugs/integer-key-halts-upgraded-job.md)
