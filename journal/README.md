@@ -237,7 +237,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A spare's cooldown let a reclaim take a stage](bugs/cooldown-starves-a-drain.md)
 - [A stage's only holder served a learner on its own host first](bugs/survivor-serves-its-own-host-first.md)
 - [A failed copy left a checkpoint](bugs/failed-copy-leaves-checkpoint.md)
-- [Repeated hangs of every holder look like a slow batch (open)](bugs/repeated-hangs-look-like-a-slow-batch.md)
+- [Repeated hangs looked like a slow batch](bugs/repeated-hangs-look-like-a-slow-batch.md)
 - [A microbatch of one row halted the job](bugs/microbatch-of-one-row-halts.md)
 - [A migration reset a counter in `__slots__`](bugs/slots-attribute-reset-by-migration.md)
 - [A migration reset a scheduler's closure](bugs/scheduler-closure-reset-by-migration.md)

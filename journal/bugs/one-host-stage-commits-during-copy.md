@@ -10,7 +10,8 @@
 | Longest step | 0.3 s | 10.9 s, where P4 allows a join 5 s |
 | Time until the second host is a holder | 13.4 s | 12.7 s |
 | Commits in 120 s, if it cannot reach the first host | 61, with a warning | 0 |
-| The first host is lost 8 s into the copy | The job halts | The job halts |
+| The first host is lost 4, 8, 11 or 12 s after the join | The job halts, and continues from its head after `recover` | The same |
+| It is lost after 12.5, 13, 13.5, 14 or 16 s | The job continues from its head | The same |
 
-- **Why it stays:** a step that is due during a copy of over 5 s either commits on one server or waits, so no rule keeps both P1 and P4. Waiting saves no step: the earlier ones are on that host alone too, and `recover` rebuilds all of them from the log. The attempt thus adds an outage and removes no loss. `pause` before the join gives the same wait.
+- **Why it stays:** a step that is due during a copy of over 5 s either commits on one server or waits, so no rule keeps both P1 and P4. Waiting saves no step: the earlier ones are on that host alone too, and `recover` rebuilds all of them from the log. Nor did it shorten the exposure: once its copy had ended, the learner reached the head without the first host. The attempt thus adds an outage and removes no loss. `pause` before the join gives the same wait.
 - **Test:** `test_stage_commits_on_two_servers_once_a_second_host_has_joined`, expected to fail.

@@ -2,14 +2,18 @@
 
 import pytest
 
+from livestage.protocol.timeouts import TIMEOUTS
 from tests.simulation.profiles import run_seed
+from tests.simulation.simulation import RESUME_LIMIT_S
+from tests.simulation.test_watchdog import HANG_S, measure_delayed_step
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hang that recurs is taken for a slow batch")
-def test_both_holders_hang_twice_in_one_step() -> None:
-    assert run_seed(2840286).violation is None
+def test_same_call_hangs_twice_on_both_holders() -> None:
+    duration_s, _ = measure_delayed_step([[[HANG_S, HANG_S, 0], [0]]] * 2)
+    assert duration_s <= TIMEOUTS.trend_s + RESUME_LIMIT_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="interrupted executors halt the job")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second attempt has a timeout of 60 s")
 def test_executor_hangs_cause_no_lasting_model_error() -> None:
     assert run_seed(550029).violation is None

@@ -1,14 +1,17 @@
 """Calls of the executor that are slow on every holder, or hang on one."""
 
+import math
 from dataclasses import replace
 
 import pytest
 
 from livestage.protocol.timeouts import TIMEOUTS
 from tests.simulation.executor import HashExecutor
+from tests.simulation.profiles import run_seed
 from tests.simulation.scenarios import resume_feed, stop_feed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
+from tests.simulation.supervision import SimulatedExecutor
 from tests.simulation.test_faulty_servers import TWO_HOLDERS
 from tests.simulation.test_shard_faults import SHARDED
 
@@ -90,3 +93,58 @@ def test_call_that_hangs_on_one_holder_is_interrupted(method: str) -> None:
             simulation.scheduler.run_for(RESUME_LIMIT_S)
             assert simulation.history.head > head + 3
             assert simulation.scheduler.coverage["executor_interrupted"] == hang_count
+
+
+Delays = list[list[float]]
+"""For each microbatch, the duration of each attempt of its forward pass. The last one repeats."""
+HANG_S = 1e9
+
+
+def delay_forward_passes(executor: SimulatedExecutor, step: int, delays_s: Delays) -> None:
+    forward, remaining_s, repeated_index = executor.forward, list(map(list, delays_s)), None
+
+    def run_forward(index, activation):
+        nonlocal repeated_index
+        has_delay_ended = repeated_index == index and not executor.forward_delay_s
+        repeated_index, attempts_s = None, remaining_s[index]
+        if not (has_delay_ended or executor._has_exited) and executor._spec.step == step:
+            executor.forward_delay_s = attempts_s.pop(0) if len(attempts_s) > 1 else attempts_s[0]
+            repeated_index = index if executor.forward_delay_s else None
+        return forward(index, activation)
+
+    executor.forward = run_forward
+
+
+def measure_delayed_step(delays_s: list[Delays]) -> tuple[float, int]:
+    """Return a step's duration and its number of halts, with `delays_s` on a stage's holders and no spare."""
+    with create_simulation(settings=replace(TWO_HOLDERS, server_count=6, row_counts=(8,))) as simulation:
+        cluster, scheduler = simulation.cluster, simulation.scheduler
+        simulation.warm_up()
+        stop_feed(simulation)
+        head, start_time = simulation.history.head, scheduler.now
+        for node, holder_delays_s in zip(cluster.get_holders(1), delays_s, strict=True):
+            delay_forward_passes(cluster.executors[node.name], head + 1, holder_delays_s)
+        resume_feed(simulation)
+        has_committed = scheduler.run_until(lambda: simulation.history.head > head, 200)
+        return scheduler.now - start_time if has_committed else math.inf, scheduler.coverage["halted"]
+
+
+@pytest.mark.parametrize("other_delays_s", [[[HANG_S, 0], [HANG_S, 0]], [[HANG_S, HANG_S, 0], [0]]])
+def test_second_call_that_hangs_in_a_step_is_restarted(other_delays_s: Delays) -> None:
+    """The second hangs start with the first restart."""
+    duration_s, _ = measure_delayed_step([other_delays_s, [[HANG_S, 0], [HANG_S, 0]]])
+    assert duration_s <= TIMEOUTS.trend_s + RESUME_LIMIT_S
+
+
+@pytest.mark.parametrize("first_delays_s", [[40], [HANG_S, 0]], ids=["slow_call", "hang"])
+@pytest.mark.parametrize("delays_s", [(40, 50), (50, 40)])
+def test_slow_call_is_left_running_after_another(
+    first_delays_s: list[float], delays_s: tuple[int, int]
+) -> None:
+    duration_s, halt_count = measure_delayed_step([[first_delays_s, [delay_s]] for delay_s in delays_s])
+    assert duration_s <= first_delays_s[-1] + max(delays_s) + len(first_delays_s) * TIMEOUTS.trend_s + 5
+    assert halt_count == 0
+
+
+def test_both_holders_hang_twice_in_one_step() -> None:
+    assert run_seed(2840286).violation is None

@@ -36,7 +36,7 @@ from livestage.protocol.releases import Release, list_releases
 from livestage.protocol.state import StageExecutor, StateImage
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.storage.step_records import StepRecord
-from livestage.worker.actions import TaskFinished
+from livestage.worker.actions import Task, TaskFinished
 from livestage.worker.context import StageContext
 from livestage.worker.shard_work import Work
 from livestage.worker.step_outputs import StepOutputs, StreamPair, create_streams
@@ -264,6 +264,7 @@ class Stepper:
     def handle_task(self, event: TaskFinished) -> None:
         if not isinstance(event.result, Exception):
             self._reply_time = self._context.outbox.now
+            self.watchdog.handle_result(event.task)
         if isinstance(event.task, _PingExecutor):
             if isinstance(event.result, Exception):  # No step has failed.
                 self._is_idle_reload = not self.failed_attempt_count
@@ -272,7 +273,7 @@ class Stepper:
             self._context.report.record_corruption(str(event.result))
             self.discard_state()
         elif isinstance(event.result, Exception):
-            self._handle_error(event.result)
+            self._handle_error(event.task, event.result)
         elif isinstance(event.task, _LoadImage):
             if not self.has_loaded:
                 self.failure = None  # Only loads have failed.
@@ -324,14 +325,15 @@ class Stepper:
         if self._is_resumed and run.shards is not None and run.shards.is_finished:
             self._reload_state(self.next_step)
 
-    def _handle_error(self, error: Exception) -> None:
+    def _handle_error(self, task: Task, error: Exception) -> None:
         """One error can be the server's, so only a repeat or a hang is reported."""
         step, text = self.active_step, str(error)
         if hang_s := self.watchdog.get_hang_duration(step):
             text += f"\nOne call of model code in step {step} did not return within {hang_s:.0f} s."
         text = text[-MAX_TRACEBACK_LENGTH:]
         self._context.outbox.log_event("step_failed", step=step, traceback=text)
-        if not self._is_idle_reload and (hang_s or (self._failed_step == step and self.failed_attempt_count)):
+        is_repeat = self._failed_step == step and self.failed_attempt_count > 0
+        if not self._is_idle_reload and (hang_s or (is_repeat and task is not self.watchdog.restarted_task)):
             self.failure = StepFailure(step, self._generation, text)
         self._retry_step(step)
 

@@ -29,4 +29,4 @@ def list_restarting_holders(
     slow = tuple(name for name, report in reports.items() if report.slow_step == head + 1)
     if slow and any(report.hung_step == head + 1 for report in reports.values()):
         return slow
-    return tuple(name for name in previous if name in slow) or (slow[-1:] if is_slow else ())
+    return (tuple(name for name in previous if name in slow) or slow[-1:]) if is_slow else ()
