@@ -75,14 +75,16 @@ class SeriesDataset:
 
     def load_series(self, source: Source) -> list[Series]:
         """Return the series of `source` that are long enough to train on. All rows decide the roles."""
-        store = self.inspect_rows(
-            list(read_all_rows(source, self._options, self.select_columns, self._notices))
-        )
+        parts = list(read_all_rows(source, self._options, self.select_columns, self._notices))
+        store = self.inspect_rows(parts)
+        store.record_gaps(map(self._classifier.apply_roles, parts))
         store.check_trainable(str(source.path))
         store.report_unused_data()
         all_series = [store.get_series(key, self._classifier.roles) for key in store.trainable_keys]
         empty_names = [series.name for series in all_series if not series.slot_count]
         self._notices.report_names("counters that are not used, because their polls failed", empty_names)
+        gap_names = [series.name for series in all_series if series.axis.trailing_slot_count]
+        self._notices.report_names("series whose last rows have no value", gap_names)
         if len(empty_names) == len(all_series):
             raise InvalidInputError(f"{source.path}: no counter has two consecutive successful polls")
         return [series for series in all_series if series.slot_count]

@@ -26,7 +26,12 @@ def iterate_forecasts(forecaster: Forecaster, all_series: Sequence[Series]) -> I
     for start in range(0, len(all_series), ORIGINS_PER_PASS):
         group = all_series[start : start + ORIGINS_PER_PASS]
         scaled = [series.apply_log_scale() for series in group] if options.log_scale else group
-        history = np.stack([series.get_values(series.slot_count + offsets)[0] for series in scaled])
+        history = np.stack(
+            [
+                series.get_values(series.slot_count + series.axis.trailing_slot_count + offsets)[0]
+                for series in scaled
+            ]
+        )
         predictions = forecaster.predict_values(history)
         if options.log_scale:
             predictions = np.sign(predictions) * np.expm1(np.abs(predictions))
@@ -37,7 +42,7 @@ def iterate_forecasts(forecaster: Forecaster, all_series: Sequence[Series]) -> I
 
 def _format_time(series: Series, step: int) -> str:
     axis = series.axis
-    time = axis.last_time + step * axis.interval
+    time = axis.last_time + (axis.trailing_slot_count + step) * axis.interval
     if axis.scale is None:
         return f"{time:.15g}"
     # Fractions of a second are jitter, unless the interval is that short.

@@ -40,6 +40,8 @@ class TimeAxis(NamedTuple):
     last_time: float = 0.0
     interval: float = 1.0
     scale: TimeScale | None = None
+    trailing_slot_count: int = 0
+    """From the last value, at `last_time`, to the series' last row."""
 
 
 @dataclass(frozen=True)
@@ -94,6 +96,7 @@ def build_series(
         )
     starts = np.flatnonzero(np.diff(offsets, prepend=-1))
     slots, slot_times = offsets[starts].astype(np.int64), times[starts]
+    trailing_slot_count = 0
     if is_counter:
         increases, durations = counters.compute_increases(slot_times, values[starts]), np.diff(slot_times)
         if len(starts) < len(values):
@@ -111,6 +114,7 @@ def build_series(
             raise InvalidInputError(
                 f"series {name} is read as a counter, but only decreases; see --counter-column"
             )
+        trailing_slot_count = int(slots[-1] - slots[known[-1] + 1]) if len(known) else 0
         slots, slot_times, values = (
             slots[known + 1] - slots[known[:1] + 1],
             slot_times[known + 1],
@@ -118,7 +122,7 @@ def build_series(
         )
     elif len(starts) < len(values):
         values = np.add.reduceat(values, starts) / np.diff(starts, append=len(values))
-    axis = TimeAxis(float(slot_times[-1] if len(slots) else times[-1]), interval, scale)
+    axis = TimeAxis(float(slot_times[-1] if len(slots) else times[-1]), interval, scale, trailing_slot_count)
     return Series(name, slots, values, interval * scale.unit_s if scale else None, axis, is_counter)
 
 

@@ -3,12 +3,13 @@
 import array
 import bisect
 import itertools
+import math
 import operator
 import re
 import zlib
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -67,6 +68,8 @@ class Observations:
     """A checksum of each observation's file name, or 0 if the read log did not record it."""
     unit: str | None = None
     has_dates: bool = False
+    last_gap_time: float = -math.inf
+    """Of the latest row without a value. Only `record_gaps` sets it."""
     series: Series | None = None
     """Cached until the next observation."""
 
@@ -144,6 +147,29 @@ class SeriesStore:
                     item.has_dates = has_dates
                     item.file_labels.frombytes(label_data * ((stop - start) // item.times.itemsize))
                     self._extend_series(key, item, time_data[start:stop], value_data[start:stop])
+
+    def record_gaps(self, parts: Iterable[Rows]) -> None:
+        """Set `last_gap_time` from the added `parts`. Rows after the last value of all series are ignored."""
+        end_times: dict[str, float] = {}
+        for _, observations in self._list_observations():
+            if observations.role == Role.VALUE:
+                times, name = self._get_retained(observations)[0], observations.time_column
+                end_times[name] = times[~mark_placeholder_times(times)].max(
+                    initial=end_times.get(name, -math.inf)
+                )
+        for rows in (rows for rows in parts if not rows.list_names(Role.TIME_INDEX)):
+            (time_column,) = rows.list_names(Role.TIME)
+            times = _convert_times(rows.columns[time_column])
+            is_valid = times <= end_times.get(time_column, -math.inf)
+            for name in rows.list_names(Role.ID):
+                is_valid &= rows.columns[name] != ""
+            id_columns = sorted(rows.list_names(Role.ID, Role.TAG))
+            for name in rows.list_names(Role.VALUE):
+                if not (is_gap := is_valid & np.isnan(_convert_labels(rows.columns[name]))).any():
+                    continue
+                for cells, indices in self._group_rows(rows, id_columns, is_gap).items():
+                    if item := self.groups.get(self._qualify_id(cells, id_columns, rows), {}).get(name):
+                        item.last_gap_time, item.series = max(item.last_gap_time, times[indices].max()), None
 
     def _qualify_id(self, cells: SeriesKey, id_columns: list[str], rows: Rows) -> SeriesKey:
         """Put the names of `id_columns` before `cells` if those are also the id of another kind of series."""
@@ -243,6 +269,8 @@ class SeriesStore:
                     "rows with a placeholder time, such as 0 or 9999-12-31, are not used in", ["/".join(key)]
                 )
                 times, values = times[~is_placeholder], values[~is_placeholder]
+            if has_trailing_gap := observations.last_gap_time > times.max():
+                times = np.append(times, observations.last_gap_time)
             name = observations.time_column
             if (table := self._time_tables.get(name)) is None or table.scale is None:
                 times, scale = infer_time_scale(name, times, observations.has_dates)
@@ -250,7 +278,11 @@ class SeriesStore:
                 times, scale = table.convert_indices(times), TimeScale(1.0, 0.0)
             else:
                 scale = table.scale
-            observations.series = build_series("/".join(key), times, values, scale, is_counter)
+            series = build_series("/".join(key), times[: len(values)], values, scale, is_counter)
+            if has_trailing_gap:
+                slot_count = round((times[-1] - series.axis.last_time) / series.axis.interval)
+                series = replace(series, axis=series.axis._replace(trailing_slot_count=slot_count))
+            observations.series = series
         return observations.series
 
     def check_trainable(self, source_name: str) -> None:

@@ -12,6 +12,7 @@ from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, TimeScale
 SPREADSHEET_DAY_RANGE = (20_000, 80_000)
 SPREADSHEET_DAY_OF_1970 = 25_569
 SECONDS_PER_DAY = 86_400
+SECONDS_PER_WEEK = 7 * SECONDS_PER_DAY
 SECONDS_PER_MONTH = 2_629_746
 MAX_MONTH_DEVIATION_S = 4 * SECONDS_PER_DAY
 PLAUSIBLE_TIME_RANGE = (631_152_000, 4_070_908_800)
@@ -62,6 +63,8 @@ def infer_time_scale(
     if first > 190_000 and last < 210_000 and np.isin(times % 100, range(1, 13)).all():  # YYYYMM
         months = (12 * (times // 100 - 1970) + times % 100 - 1).astype(np.int64)
         times, are_dates = months.astype("datetime64[M]").astype("datetime64[s]").astype(np.float64), True
+    elif _are_week_numbers(times):
+        times, are_dates = _convert_week_numbers(times), True
     if are_dates or first >= MIN_UNIX_TIME:
         scale = TimeScale(1.0, 0.0)
     elif SPREADSHEET_DAY_RANGE[0] < first <= last < SPREADSHEET_DAY_RANGE[1] and (
@@ -73,6 +76,25 @@ def infer_time_scale(
     return _count_months(scale.origin_time + times * scale.unit_s) or (times, scale)
 
 
+def _are_week_numbers(times: FloatArray) -> bool:
+    """Return whether `times` are YYYYWW. A short index that starts at 200,000 has that form too."""
+    first_year, last_year = times.min() // 100, times.max() // 100
+    return bool(
+        (1900 if first_year < last_year else 2000) < first_year <= last_year < 2100
+        and np.isin(times % 100, range(54)).all()
+        and len(np.unique(times)) > 4 * (last_year - first_year + 1)
+    )
+
+
+def _convert_week_numbers(times: FloatArray) -> FloatArray:
+    """Return the Mondays of ISO weeks. A week 0 or 53 of another calendar moves the earlier weeks back."""
+    numbers, indices = np.unique(times, return_inverse=True)
+    first_mondays = [datetime.fromisocalendar(int(year), 1, 1).replace(tzinfo=UTC) for year in numbers // 100]
+    mondays = np.array([item.timestamp() for item in first_mondays]) + (numbers % 100 - 1) * SECONDS_PER_WEEK
+    offsets = np.arange(len(numbers)) * SECONDS_PER_WEEK
+    return np.asarray((np.minimum.accumulate((mondays - offsets)[::-1])[::-1] + offsets)[indices])
+
+
 def _count_months(times: FloatArray) -> tuple[FloatArray, TimeScale] | None:
     """Return the months since the last of `times` and their scale, if `times` are calendar months."""
     offsets = times - times.max()
@@ -82,16 +104,20 @@ def _count_months(times: FloatArray) -> tuple[FloatArray, TimeScale] | None:
     steps = np.diff(np.unique(times))
     if steps.min() < SECONDS_PER_MONTH / 2 or not (steps % steps.min()).any():
         return None
-    are_month_ends = all((EPOCH + timedelta(1, time)).day == 1 for time in times)
     return months, TimeScale(
-        SECONDS_PER_MONTH, float(times.max()), partial(_add_months, times.max(), are_month_ends)
+        SECONDS_PER_MONTH, float(times.max()), partial(_add_months, times.max(), _find_day_of_month(times))
     )
 
 
-def _add_months(unix_time: float, is_month_end: bool, month_count: float) -> float:
+def _find_day_of_month(times: FloatArray) -> int:
+    """Return the latest day of `times`. The last day of a short month can stand for a later one."""
+    dates = [EPOCH + timedelta(seconds=time) for time in np.sort(times)]
+    days = [item.day for item in dates if (item + timedelta(1)).day != 1]
+    return max(days[-1], dates[-1].day) if days else 31
+
+
+def _add_months(unix_time: float, day: int, month_count: float) -> float:
     start = EPOCH + timedelta(seconds=unix_time)
     year, month_index = divmod(12 * start.year + start.month - 1 + round(month_count), 12)
     last_day = calendar.monthrange(year, month_index + 1)[1]
-    return start.replace(
-        year, month_index + 1, last_day if is_month_end else min(start.day, last_day)
-    ).timestamp()
+    return start.replace(year, month_index + 1, min(day, last_day)).timestamp()

@@ -1,0 +1,94 @@
+"""The times of a forecast follow the series' last row, by the calendar."""
+
+import calendar
+from datetime import date, timedelta
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from livestage.feed import sources
+from livestage.forecasting.dataset import load_series
+from livestage.forecasting.forecast import iterate_forecasts
+from tests.feed.csv_files import compute_traffic, format_time, write_table
+
+ECHO_FORECASTER = SimpleNamespace(
+    options=SimpleNamespace(context_length=12, log_scale=False), predict_values=lambda history: history
+)
+ISO_PATTERN = "%Y-%m-%dT%H:%M:%SZ"
+
+
+@pytest.fixture(autouse=True)
+def disable_settle_time(monkeypatch):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+
+
+def compute_forecasts(directory, header, rows):
+    all_series = load_series(write_table(directory / "a.csv", header, rows))
+    return [list(iterate_forecasts(ECHO_FORECASTER, [series])) for series in all_series]
+
+
+def compute_forecast_times(directory, time_column, cells):
+    values = [5 + index % 7 for index in range(len(cells))]
+    (rows,) = compute_forecasts(directory, f"{time_column},load", list(zip(cells, values, strict=True)))
+    assert [row.value for row in rows] == values[-12:]
+    return [row.time.removesuffix("T00:00:00Z") for row in rows]
+
+
+@pytest.mark.parametrize("day", [1, 28, 29, 30, 31])
+def test_monthly_series_that_ends_in_february_keeps_its_day(tmp_path, day):
+    months = [(2019 + index // 12, index % 12 + 1) for index in range(62)]
+    cells = [str(date(*month, min(day, calendar.monthrange(*month)[1]))) for month in months]
+    assert compute_forecast_times(tmp_path, "date", cells[:50]) == cells[50:]
+
+
+@pytest.mark.parametrize("row_count", [48, 53, 58, 150])
+def test_week_numbers_continue_in_the_next_year(tmp_path, row_count):
+    mondays = [date(2019, 12, 30) + timedelta(weeks=index) for index in range(row_count + 12)]
+    cells = [monday.strftime("%G%V") for monday in mondays[:row_count]]
+    assert compute_forecast_times(tmp_path, "time", cells) == list(map(str, mondays[row_count:]))
+
+
+@pytest.mark.parametrize("extra_week", [202353, 202400])
+def test_week_that_iso_8601_lacks_has_its_own_slot(tmp_path, extra_week):
+    cells = [*range(202320, 202353), extra_week, 202401, 202402]
+    assert compute_forecast_times(tmp_path, "time", cells)[0] == "2024-01-15"
+
+
+@pytest.mark.parametrize(("start", "interval"), [(200_001, 1), (202_430, 1), (202_000, 50)])
+def test_large_index_is_no_week_number(tmp_path, start, interval):
+    cells = [start + interval * index for index in range(40)]
+    assert compute_forecast_times(tmp_path, "time", cells)[0] == str(cells[-1] + interval)
+
+
+@pytest.mark.parametrize("is_wide", [False, True])
+def test_forecast_follows_trailing_rows_without_a_value(tmp_path, is_wide):
+    """The rows from 100 on have no value in any series, and so are not yet measured."""
+    rows = [
+        (format_time(index), *(compute_traffic(index) if index < stop else "" for stop in (100, 95)))
+        for index in range(110)
+    ]
+    expected_values = [float(rows[min(index, 94)][2]) for index in range(88, 100)]
+    if not is_wide:
+        rows = [(row[0], name, row[index]) for row in rows for index, name in enumerate("ab", 1)]
+    first, second = compute_forecasts(tmp_path, "time,north,south" if is_wide else "time,cell,load", rows)
+    assert first[0].time == second[0].time == format_time(100, pattern=ISO_PATTERN)
+    assert [row.value for row in second] == expected_values
+
+
+def test_forecast_follows_the_last_row_of_its_own_id(tmp_path):
+    rows = [
+        (format_time(index), name, compute_traffic(index))
+        for name, row_count in (("a", 100), ("b", 60))
+        for index in range(row_count)
+    ]
+    rows.append((format_time(80), "", ""))
+    times = [rows[0].time for rows in compute_forecasts(tmp_path, "time,cell,load", rows)]
+    assert times == [format_time(index, pattern=ISO_PATTERN) for index in (100, 60)]
+
+
+def test_forecast_follows_the_reset_of_a_counter(tmp_path):
+    totals = [*(10**12 + np.cumsum(1000 + np.arange(99) % 7)), 500]
+    rows = [(format_time(index), total) for index, total in enumerate(totals)]
+    (forecast,) = compute_forecasts(tmp_path, "time,ifHCInOctets", rows)
+    assert forecast[0].time == format_time(100, pattern=ISO_PATTERN)
