@@ -602,6 +602,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`log verify` failed during a trim](bugs/log-verify-races-trim.md)
 - [`forecast --job` refused a buffer that starts as `None`](bugs/forecast-refuses-assigned-buffer.md)
 - [`forecast --job` computed a trained buffer again](bugs/forecast-recomputes-trained-buffer.md)
+- [`YYYYWW` times continued to week 60](bugs/forecast-week-numbers.md)
+- [Monthly forecasts kept the last day of February](bugs/forecast-day-of-month.md)
+- [`forecast` wrote past times after rows without a value](bugs/forecast-ignores-trailing-gap.md)
 - [`submit_batch` raised `ValueError` for an array](bugs/array-payload-raises-value-error.md)
 - [One faulty follower stopped all automatic snapshots](bugs/follower-stopped-snapshots.md)
 - [`history choose` timed out if a restored log was newer than the store](bugs/log-newer-than-store.md)
