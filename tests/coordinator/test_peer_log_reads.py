@@ -1,10 +1,17 @@
 """P4: requests that read the log are answered while a majority of coordinators has a working disk."""
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from livestage.coordinator.errors import UnavailableError
+from livestage.coordinator.log.object_server import ObjectServer
 from livestage.coordinator.log.peer_log import MAX_CONCURRENT_DOWNLOADS
+from livestage.coordinator.log.reader import SEARCH_TIMEOUT_S
 from livestage.coordinator.log.replica import LogReplica
+from livestage.protocol.messages import ObjectKind
+from livestage.storage.log import LogWriter
+from livestage.storage.log_format import HEADER_SIZE
 from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.operations.test_health_reports import HUNG_DISK_SLOWDOWN
 from tests.simulation.scenarios import stop_feed, wait_for_setup
@@ -110,3 +117,80 @@ def test_failed_peer_reads_are_repeated_while_the_disk_hangs():
             leader.process.machine.read_entries(step, step, results.append)
         simulation.scheduler.run_until(lambda: len(results) == len(steps), RESUME_LIMIT_S)
         assert sorted(entry.record.step for (entry,) in results) == list(steps)
+
+
+def restore_other_log(simulation, node, entry):
+    """Restart `node` with its own copy of the store, and a log whose only step is of another history."""
+    manifest = node.process.machine.manifest
+    simulation.cluster.kill_node(node)
+    for name in node.disk.list_directory("log"):
+        if name.endswith(".segment"):
+            node.disk.delete(f"log/{name}")
+    record = replace(entry.record, batch=replace(entry.record.batch, producer="other"))
+    LogWriter(node.disk, manifest).append_entries([entry._replace(record=record)])
+    simulation.cluster.start_node(node)
+    simulation.scheduler.run_for(5)
+
+
+@pytest.mark.parametrize("follower_index", range(2))
+def test_short_peer_log_of_another_history_is_not_read(refilling_leader, follower_index):
+    """The peer itself compares such a log only when its refill begins."""
+    simulation, entry = refilling_leader
+    assert call_method(simulation, "read_entries", 1, 1) == [entry]
+    restore_other_log(simulation, get_followers(simulation)[follower_index], entry)
+    assert call_method(simulation, "read_commits", 1, 1) == [entry.record]
+    assert call_method(simulation, "read_entries", 1, 1) == [entry]
+
+
+def test_peer_sends_records_without_batches(refilling_leader):
+    simulation, entry = refilling_leader
+    reader = simulation.cluster.get_leader().process.machine.node.leader.log_reader._peer_log._reader
+    assert call_method(simulation, "read_commits", 1, 1) == [entry.record]
+    initial_bytes = reader.received_bytes
+    records = call_method(simulation, "read_commits", 1, 2)
+    assert [record.step for record in records] == [1, 2]
+    assert reader.received_bytes - initial_bytes <= 2 * HEADER_SIZE + len(msgspec.msgpack.encode(records))
+
+
+def test_records_are_read_from_peers_of_an_earlier_release(refilling_leader, monkeypatch):
+    """Those ignore the `digest` of a request for entries."""
+    simulation, entry = refilling_leader
+    batch, handle_request = entry.record.batch, ObjectServer.handle_read_request
+
+    def ignore_digest(server, sender, request, is_current):
+        if request.kind is ObjectKind.LOG_ENTRIES:
+            request = replace(request, digest=b"")
+        handle_request(server, sender, request, is_current)
+
+    monkeypatch.setattr(ObjectServer, "handle_read_request", ignore_digest)
+    assert call_method(simulation, "read_commits", 1, 1) == [entry.record]
+    assert (
+        call_method(simulation, "submit_batch", batch.producer, batch.sequence, entry.batch, batch.row_count)
+        == 1
+    )
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_slow_search_runs_once_and_only_while_its_request_is_repeated(
+    refilling_leader, monkeypatch, is_repeated
+):
+    simulation, entry = refilling_leader
+    reader = simulation.cluster.get_leader().process.machine.node.leader.log_reader
+    batch, steps, results = replace(entry.record.batch, step=1000, producer="rare"), [], []
+
+    def read_one_record(first_step, last_step, callback):
+        steps.append(first_step)
+        record = replace(entry.record, spec=replace(entry.record.spec, step=first_step))
+        record = replace(record, batch=batch) if first_step == batch.step else record
+        reader._context.environment.call_later(1.0, lambda: callback([record]))
+
+    monkeypatch.setattr(reader._peer_log, "read_records", read_one_record)
+    for index in range(6):
+        if is_repeated or index == 0:
+            reader.find_batch_record(1027, batch.producer, batch.sequence, lambda _: 1, results.append)
+        simulation.scheduler.run_for(5)
+    if is_repeated:
+        assert results[-1] == batch and steps == list(range(1027, 999, -1))
+    else:
+        assert [type(result) for result in results] == [UnavailableError]
+        assert len(steps) <= SEARCH_TIMEOUT_S + 1

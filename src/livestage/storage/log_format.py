@@ -190,14 +190,21 @@ def decode_entry(data: memoryview, header: EntryHeader, step: int) -> LogEntry:
     return entry
 
 
-def decode_intact_entries(data: memoryview, first_step: int) -> list[LogEntry]:
-    """Return the consecutive entries in `data` that precede the first damaged one."""
+def decode_intact_entries(data: memoryview, first_step: int, has_batches: bool = True) -> list[LogEntry]:
+    """Return the consecutive entries in `data` that precede the first damaged one.
+
+    Without `has_batches`, any batches in `data` are skipped, and those of the result are empty.
+    """
     entries: list[LogEntry] = []
     with contextlib.suppress(LogDamageError):
         while data:
             step = first_step + len(entries)
             header = decode_header(data, step)
-            entries.append(decode_entry(data[HEADER_SIZE : header.entry_size], header, step))
+            body = data[HEADER_SIZE : header.entry_size]
+            if has_batches:
+                entries.append(decode_entry(body, header, step))
+            else:
+                entries.append(LogEntry(decode_record(body[: header.record_size], header, step), b""))
             data = data[header.entry_size :]
     return entries
 

@@ -7,12 +7,13 @@ from functools import partial
 
 from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.context import Context
-from livestage.coordinator.log.access import LogAccess
+from livestage.coordinator.log.access import MAX_READ_BYTES, LogAccess
 from livestage.coordinator.log.base_snapshot import BASE_SNAPSHOT_PATH, PART_BYTES
 from livestage.coordinator.log.pending_batches import PendingBatches
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.messages import (
+    MAX_COMMITS_PER_MESSAGE,
     CommitRequest,
     CommitResponse,
     ObjectKind,
@@ -23,12 +24,39 @@ from livestage.protocol.messages import (
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage import log_format
-from livestage.storage.log import LOG_DIRECTORY, LogWriter
+from livestage.storage.log import LOG_DIRECTORY, LogDamageError, LogEntry, LogWriter
 from livestage.storage.log_spool import list_spool_files, locate_spooled_entries
 from livestage.transfer.window import MAX_REQUEST_SIZE
 
 MAX_CACHED_OBJECTS = 4
 """An object is read whole at its first request. A reader would take each wait for the disk for congestion."""
+
+
+def encode_record_count(record_count: int) -> bytes:
+    """Return the `digest` of a request for up to `record_count` log entries without their batches.
+
+    Release 5548648 ignores it and sends whole entries. It could not decode a new `ObjectKind`.
+    """
+    return record_count.to_bytes(8, "little")
+
+
+def _encode_records(request: ReadRequest, writer: LogWriter) -> memoryview | None:
+    """Return `None` unless `request` has a record count. Raise only if its first record is unreadable."""
+    if request.kind is not ObjectKind.LOG_ENTRIES or not request.digest:
+        return None
+    if not writer.first_step <= request.version <= writer.last_step:
+        raise InvalidInputError(f"step {request.version} is not in the log")
+    record_count, data = min(int.from_bytes(request.digest, "little"), MAX_COMMITS_PER_MESSAGE), bytearray()
+    for step in range(request.version, writer.last_step + 1)[:record_count]:
+        try:
+            data += b"".join(log_format.encode_entry(LogEntry(writer.segments.read_record(step), b"")))
+        except LogDamageError:
+            if not data:
+                raise
+            break
+        if len(data) >= MAX_READ_BYTES:
+            break
+    return memoryview(bytes(data))
 
 
 class ObjectServer:
@@ -104,6 +132,8 @@ class ObjectServer:
 
     def _read_object(self, request: ReadRequest, writer: LogWriter) -> memoryview:
         """A damaged entry raises, so that it is repaired here and the reader uses another source."""
+        if (records := _encode_records(request, writer)) is not None:
+            return records
         path, extent = self._locate_object(request, writer)
         if request.kind is ObjectKind.BATCH:
             return memoryview(writer.segments.read_entry(request.version).batch)
@@ -114,6 +144,8 @@ class ObjectServer:
         return data
 
     def _read_range(self, request: ReadRequest, writer: LogWriter) -> tuple[int, memoryview]:
+        if (records := _encode_records(request, writer)) is not None:
+            return len(records), records[request.offset : request.offset + request.length]
         path, extent = self._locate_object(request, writer)
         requested = extent[request.offset : request.offset + request.length]
         return len(extent), self._file_system.read(path, requested.start, len(requested))

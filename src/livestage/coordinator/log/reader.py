@@ -1,5 +1,6 @@
 """Reads of the job's log. One that this coordinator's disk fails or delays is served from a peer's log."""
 
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import Any, Generic, TypeVar
@@ -16,6 +17,11 @@ from livestage.storage.log import LogEntry
 
 T = TypeVar("T")
 _Read = Callable[[ResultCallback[T]], None]
+_SearchRequests = deque[tuple[float, ResultCallback[BatchRecord]]]
+"""The deadline and the callback of each request that waits for one search, the oldest first."""
+
+SEARCH_TIMEOUT_S = TIMEOUTS.trend_s
+"""Exceeds the timeout of an API request, so that the client's retry joins the running search."""
 
 
 class _HedgedRead(Generic[T]):
@@ -69,8 +75,11 @@ class ReplicatedLogReader:
         self._peer_log = peer_log
         self._deadlines: dict[_HedgedRead[Any], float] = {}
         """Of the reads that wait for the local disk, the oldest first."""
+        self._searches: dict[tuple[str, int], _SearchRequests] = {}
+        """By producer and sequence number."""
 
     def handle_tick(self) -> None:
+        self._expire_searches()
         self._peer_log.handle_tick()
         self._repeat_failed_read()
         self._hedge_overdue_reads()
@@ -80,14 +89,14 @@ class ReplicatedLogReader:
     ) -> None:
         self._run_read(
             partial(self._log.read_records, first_step, last_step),
-            partial(self._read_peer_range, first_step, last_step, lambda entry: entry.record),
+            partial(self._peer_log.read_records, first_step, self._limit_last_step(first_step, last_step)),
             callback,
         )
 
     def read_entries(self, first_step: int, last_step: int, callback: ResultCallback[list[LogEntry]]) -> None:
         self._run_read(
             partial(self._log.read_entries, first_step, last_step),
-            partial(self._read_peer_range, first_step, last_step, lambda entry: entry),
+            partial(self._peer_log.read_entries, first_step, self._limit_last_step(first_step, last_step)),
             callback,
         )
 
@@ -99,11 +108,31 @@ class ReplicatedLogReader:
         count_later_steps: Callable[[int], int],
         callback: ResultCallback[BatchRecord],
     ) -> None:
-        self._run_read(
-            partial(self._log.find_batch_record, start, producer, sequence, count_later_steps),
-            partial(self._search_peer_log, BatchQuery(producer, sequence, count_later_steps), start, []),
-            callback,
-        )
+        key, query = (producer, sequence), BatchQuery(producer, sequence, count_later_steps)
+        requests = self._searches.setdefault(key, deque())
+        requests.append((self._context.get_time() + SEARCH_TIMEOUT_S, callback))
+
+        def finish_search(result: BatchRecord | LivestageError) -> None:
+            if self._searches.get(key) is requests:
+                for _, waiting_callback in self._searches.pop(key):
+                    waiting_callback(result)
+
+        if len(requests) == 1:
+            self._run_read(
+                partial(self._log.find_batch_record, start, producer, sequence, count_later_steps),
+                partial(self._search_peer_log, query, requests, start, []),
+                finish_search,
+            )
+
+    def _expire_searches(self) -> None:
+        now_time, callbacks = self._context.get_time(), []
+        for key, requests in list(self._searches.items()):
+            while requests and requests[0][0] < now_time:
+                callbacks.append(requests.popleft()[1])
+            if not requests:
+                del self._searches[key]
+        for callback in callbacks:
+            callback(UnavailableError(f"the batch's step was not found within {SEARCH_TIMEOUT_S} s"))
 
     def _run_read(
         self, read_locally: _Read[T], read_from_peer: _Read[T], callback: ResultCallback[T]
@@ -132,38 +161,35 @@ class ReplicatedLogReader:
         if failed_reads := [read for read in self._deadlines if read.has_peer_failed]:
             min(failed_reads, key=lambda read: read.peer_read_count).run_peer_read()
 
-    def _read_peer_range(
-        self,
-        first_step: int,
-        last_step: int,
-        convert: Callable[[LogEntry], T],
-        callback: ResultCallback[list[T]],
-    ) -> None:
-        count = min(min(last_step, self._log.head) - first_step + 1, MAX_COMMITS_PER_MESSAGE)
-
-        def handle_result(result: list[LogEntry] | LivestageError) -> None:
-            callback(result if isinstance(result, LivestageError) else list(map(convert, result[:count])))
-
-        self._peer_log.read_entries(first_step, handle_result)
+    def _limit_last_step(self, first_step: int, last_step: int) -> int:
+        return min(last_step, self._log.head, first_step + MAX_COMMITS_PER_MESSAGE - 1)
 
     def _search_peer_log(
-        self, query: BatchQuery, start: int, entries: list[LogEntry], callback: ResultCallback[BatchRecord]
+        self,
+        query: BatchQuery,
+        requests: _SearchRequests,
+        start: int,
+        downloaded: list[CommitRecord],
+        callback: ResultCallback[BatchRecord],
     ) -> None:
-        """Search the recent records and the downloaded `entries`, and download the step that they lack."""
-        records = self._log.records | {entry.record.step: entry.record for entry in entries}
+        """Search the recent and the `downloaded` records, and download the step that they lack."""
+        if not requests:  # Unlike `UnavailableError`, this one is not followed by a repeat.
+            callback(LivestageError("no request waits for the search"))
+            return
+        records = self._log.records | {record.step: record for record in downloaded}
         step = query.search_records(start, self._log.first_step, records.get)
         if not isinstance(step, int):
             callback(step)
             return
 
-        def handle_result(result: list[LogEntry] | LivestageError) -> None:
+        def handle_result(result: list[CommitRecord] | LivestageError) -> None:
             if not isinstance(result, LivestageError):
-                self._search_peer_log(query, step, result, callback)
+                self._search_peer_log(query, requests, step, result, callback)
             elif first_step < step:  # The peers may have trimmed `first_step`.
-                self._search_peer_log(query, step, [], callback)
+                self._search_peer_log(query, requests, step, [], callback)
             else:
                 callback(result)
 
         # The search runs backward and a download forward, so one that ends near `step` serves it longest.
-        first_step = max(1, step - len(entries) // 2) if step < start else step
-        self._peer_log.read_entries(first_step, handle_result)
+        first_step = max(1, step - len(downloaded) // 2) if step < start else step
+        self._peer_log.read_records(first_step, first_step + MAX_COMMITS_PER_MESSAGE - 1, handle_result)

@@ -52,7 +52,7 @@ class LogReplica:
         self._pending = pending
         self._reader = reader
         self._base_snapshot = base_snapshot
-        peer_log = PeerLog(context.environment, reader, self._find_sources)
+        peer_log = PeerLog(context.environment, reader, log, verifier.get_sources)
         self.log_reader = ReplicatedLogReader(context, log, peer_log)
         self.write_problem: str | None = None
         self._download: ObjectDownload | None = None
@@ -127,7 +127,7 @@ class LogReplica:
                 self._download_entries(next_step, choose(spool_sources), is_source_complete=False)
                 return
         if steps and (sources := self._find_sources(step := choose(steps))):
-            source = choose(list(sources))
+            source = choose(sources)
             is_source_complete = self._verifier.is_source_complete(self._verifier.get_sources()[source])
             self._download_entries(step, source, is_source_complete)
 
@@ -211,13 +211,12 @@ class LogReplica:
         self._is_writing = True
         self._log.run_operation(lambda writer: writer.skip_damaged_entry(), handle_result)
 
-    def _find_sources(self, step: int) -> dict[str, int]:
-        """Return the last log step of each peer that has `step`."""
-        return {
-            name: peer.status.last_log_step
+    def _find_sources(self, step: int) -> list[str]:
+        return [
+            name
             for name, peer in self._verifier.get_sources().items()
             if peer.first_log_step <= step <= peer.status.last_log_step
-        }
+        ]
 
     def _find_spool_sources(self, step: int) -> list[str]:
         peers = self._verifier.get_sources()
