@@ -1,5 +1,6 @@
 """Keeps this coordinator's log complete: appends, backfill from peers, scrubbing and repair."""
 
+import contextlib
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -16,7 +17,7 @@ from livestage.protocol.errors import CorruptDataError, LivestageError
 from livestage.protocol.messages import ObjectKind
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.timeouts import TIMEOUTS
-from livestage.storage.log import LogEntry, LogWriter
+from livestage.storage.log import LogDamageError, LogEntry, LogWriter
 from livestage.storage.log_format import decode_intact_entries
 from livestage.storage.log_mirror import MIRROR_DIRECTORY
 from livestage.transfer.download import ObjectDownload
@@ -27,6 +28,18 @@ SCRUB_PASS_INTERVAL_S = 30.0
 SCRUB_STEP_COUNT = 64
 ARCHIVED_BATCH_SLACK = 4
 """A coordinator whose log lags keeps the batches of this many archived steps."""
+
+
+def _contradicts_log(entries: list[LogEntry], writer: LogWriter) -> bool:
+    """Compare the last of `entries` whose hash the log still has, which covers the earlier ones."""
+    for record in (entry.record for entry in reversed(entries) if entry.record.step <= writer.last_step):
+        if record.step == writer.last_step and writer.last_hash is not None:
+            return writer.last_hash != record.compute_hash()
+        with contextlib.suppress(LogDamageError):
+            return writer.segments.read_record(record.step + 1).previous_hash != record.compute_hash()
+        with contextlib.suppress(LogDamageError):
+            return writer.segments.read_record(record.step).compute_hash() != record.compute_hash()
+    return False
 
 
 class LogReplica:
@@ -127,9 +140,11 @@ class LogReplica:
                 self._download_entries(next_step, choose(spool_sources), is_source_complete=False)
                 return
         if steps and (sources := self._find_sources(step := choose(steps))):
-            source = choose(sources)
-            is_source_complete = self._verifier.is_source_complete(self._verifier.get_sources()[source])
-            self._download_entries(step, source, is_source_complete)
+            source, peers = choose(sources), self._verifier.get_sources()
+            if step == next_step and not self._verifier.is_source_complete(peers[source]):
+                # Its log may be of another history. A repair tries each source, since any can have damage.
+                source = max([source, *sources], key=lambda name: peers[name].status.last_log_step)
+            self._download_entries(step, source, self._verifier.is_source_complete(peers[source]))
 
     def _download_entries(self, first_step: int, source: str, is_source_complete: bool) -> None:
         on_complete = partial(self._store_entries, first_step, is_source_complete)
@@ -145,6 +160,8 @@ class LogReplica:
             following = (entry.record for entry in entries if entry.record.step == writer.last_step + 1)
             if any(writer.last_hash not in (None, record.previous_hash) for record in following):
                 return None
+            if is_repair and _contradicts_log(entries, writer):
+                return range(0)
             (writer.repair_entries if is_repair else writer.append_entries)(entries)
             return range(first_step, first_step + len(entries))
 
@@ -156,12 +173,16 @@ class LogReplica:
             if isinstance(steps, LivestageError):
                 self._finish_write(steps)
                 return
-            if steps and is_repair:
+            if not steps:  # The next tick draws another source.
+                self._is_writing = False
+                self.append_ready_entries()
+                return
+            if is_repair:
                 self._log.damaged_steps.difference_update(steps)
                 message = f"{self._context.name} repaired step {first_step} from a peer"
                 self._context.report_incident("log_repaired", message)
                 self._scrub_step, self._scrub_time = first_step, 0.0
-            elif steps:
+            else:
                 self._environment.log_event("log_backfilled", last_step=steps[-1])
             self._finish_write(None)
 
