@@ -12,3 +12,22 @@ The first and the last need an index of all batches that survives trims and is c
 which `log_retention_steps` exists to prevent, and would not help a log that is already trimmed. It was not built.
 
 Later, a local index fixed the first for [logs that this version trims](carry-over-after-own-trim.md).
+
+## Why no rule can fix them
+
+Each has two states, A and B. A result that is right in one is wrong in the other.
+
+| | A queue of version 0.1 whose store is lost | A trim without an index |
+|---|---|---|
+| Both | Producer `a` has steps 1 and 2. Batch X is acknowledged for step 3 | Steps 1 to 3 are common. The abandoned step 4 is batch X of `a`. The job has steps 4 to 11 of `a`, and its log starts at 9 |
+| A | X is number 3 of `a` | The job's step 4 was X |
+| B | X is number 1 of `b` | It was another batch |
+| Why the inputs are equal | Release 88917a0 wrote `pending/STEP-DIGEST.batch` with only the payload. The producer was only in the store | The producers, their numbers, and the batches and times of steps 9 to 11 are equal. Only hashes and trained weights depend on step 4. Testing X against them needs the deleted batches of steps 5 to 8 |
+| One result | Last sequence 3: in B, the next batch of `a` is taken for a repeat | Submitting X trains on it twice in A |
+| The other | Any lower number: in A, `a` submits X again | Omitting X loses it in B |
+| What the command does | It submits every batch, and says that no number was carried over | It names the step, exits with 1, and leaves X in the directory |
+
+If the 0.1 job's store still exists, starting that job once with this version copies the producers into the directories.
+
+For `wait_for_commit`, A and B differ in the trimmed step's loss, which its result includes and the index does not. A repeat of a trimmed batch is not
+impossible where the leader has the index: it could count the producer's rows backward. That was not tried.
