@@ -19,7 +19,8 @@ def find_restored_versions(log: LogReader, origin_step: int, last_step: int) -> 
         if rollback is not None and rollback.version < origin_step:
             raise InvalidInputError(
                 f"step {step} restores step {rollback.version}, but the replay starts at step {origin_step}; "
-                f"pass a snapshot of step {rollback.version} or earlier, or of step {step} or later"
+                f"pass a snapshot of step {rollback.version} or earlier, or of step {step} or later. "
+                f"With --until-step {step}, one of step {rollback.version} needs no step in between"
             )
         if rollback is not None:
             versions.add(rollback.version)

@@ -29,7 +29,7 @@ from livestage.replay.verification import ReplayMismatchError, StageReport, veri
 from livestage.storage.log import LogDamageError, LogReader
 from livestage.storage.log_format import BASE_SNAPSHOT_FILE, MANIFEST_FILE, TRIM_FILE
 from livestage.storage.memory import create_memory_file
-from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, write_snapshot
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader, write_snapshot
 
 ProgressCallback = Callable[[int, int], None]
 """Receives each verified step and the last step."""
@@ -63,11 +63,33 @@ def replay_log(
         raise InvalidInputError(f"output {str(output)!r} is not a file in an existing, writable directory")
     if output.exists() and any(output.samefile(path) for path in _list_inputs(log_directory, from_snapshot)):
         raise InvalidInputError(f"output {str(output)!r} is an input of the replay; choose another file")
-    result = replay_states(
+    result = _restore_snapshot(log_directory, until_step, from_snapshot) or replay_states(
         log_directory, until_step, from_snapshot, core_count=core_count, on_progress=on_progress
     )
     write_snapshot(output, result.step, result.images, full_state)
     return result
+
+
+def _restore_snapshot(log_directory: Path, step: int | None, snapshot: Path | None) -> ReplayResult | None:
+    """Return `snapshot` as the state at `step`, if that step is a rollback to it.
+
+    The discarded steps in between can be of several revisions, which need not run in one environment.
+    """
+    if step is None or snapshot is None:
+        return None
+    log = LogReader.open_directory(Path(log_directory))
+    origin = choose_origin(log, Path(log_directory), Path(snapshot))
+    if not origin.step < step <= log.last_step:
+        return None
+    record = log.read_record(step)
+    if record.spec.rollback is None or record.spec.rollback.version != origin.step:
+        return None
+    with SnapshotReader(Path(snapshot)) as reader:
+        if reader.get_state_digests() != [result.state_digest for result in record.results]:
+            return None
+        for _ in log.iterate_entries(origin.step + 1, step):  # Checks the hash chain.
+            pass
+        return ReplayResult(step, step, list(map(reader.read_image, range(reader.stage_count))))
 
 
 def _list_inputs(log_directory: Path, from_snapshot: Path | None) -> list[Path]:
