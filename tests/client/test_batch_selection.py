@@ -10,7 +10,7 @@ import pytest
 from livestage.client import resubmission
 from livestage.client.carry_over import carry_over_batches
 from livestage.client.stopped_job import StoppedJob
-from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
 from livestage.protocol.records import ROLLBACK_PRODUCER
 from livestage.storage import log_format
 from livestage.storage.batch_index import BatchIndexWriter
@@ -443,3 +443,55 @@ def test_successor_continues_the_producers_of_a_queue_of_version_1(tmp_path):
     (directory / "store-1.copy").unlink()
     resubmit_batches(new, [directory], 0)
     assert new.get_last_sequence("a") == 3
+
+
+@pytest.mark.parametrize("own_numbers", [[], [50, 51, 52]])
+@pytest.mark.parametrize("method", ["get_status", "get_log_info"])
+def test_overlapping_carry_overs_submit_each_batch_once(tmp_path, method, own_numbers):
+    own = add_batches(JobModel("job"), [1])
+    directories = [add_batches(own.fork_history(2), [2, 2, 2, 3]).write_directory(tmp_path / "other")]
+    add_batches(own, own_numbers)
+
+    def run_other_command():
+        delattr(own, method)
+        own.request_limit = 2
+        with pytest.raises(InterruptedError):
+            carry_over_batches(own, directories)
+        return getattr(own, method)()
+
+    setattr(own, method, run_other_command)
+    carry_over_batches(own, directories)
+    assert list_numbers(own) == [1, *own_numbers, 2, 2, 2, 3]
+
+
+def test_carry_over_fails_if_an_overlapping_one_passes_over_its_sequence_number(tmp_path):
+    own = add_batches(JobModel("job"), [1])
+    directory = add_batches(own.fork_history(2), [2]).write_directory(tmp_path / "first")
+    second = add_batches(own.fork_history(3), [3, 4])
+    second.commit_rollback(1, [], is_old_release=False)
+
+    def submit_after_other_command(*_):
+        """The leader answers the repeat of an inherited number with step 0."""
+        del own.submit_batch
+        carry_over_batches(own, [second.write_directory(tmp_path / "second")])
+        return 0
+
+    own.submit_batch = submit_after_other_command
+    with pytest.raises(LivestageError, match="Repeat this command"):
+        carry_over_batches(own, [directory])
+    carry_over_batches(own, [directory])
+    assert list_numbers(own) == [1, 2]
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+@pytest.mark.parametrize("retrained_steps", [[], [3, 5]])
+def test_carry_over_names_the_rolled_back_steps_that_the_job_has(tmp_path, is_committed, retrained_steps):
+    own = add_batches(add_batches(JobModel("job"), [1]), range(2, 6), should_commit=is_committed)
+    other = add_batches(own.fork_history(2), [])
+    other.commit_rollback(1, retrained_steps, is_old_release=False)
+    directories = [other.write_directory(tmp_path / "other")]
+    expected = [step for step in range(2, 6) if step not in retrained_steps]
+    assert carry_over_batches(add_batches(own, [2], "b"), directories).rolled_back_steps == expected
+    own.commit_rollback(1, [*retrained_steps, 6], is_old_release=False)
+    assert carry_over_batches(own, directories).rolled_back_steps == []
+    assert list_numbers(own) == [1, *retrained_steps, 2]

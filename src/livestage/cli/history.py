@@ -69,7 +69,7 @@ def carry_over_history(
     is_json: JsonOption = False,
 ) -> None:
     """Submit the batches that only an abandoned history has. Repeating it submits none twice."""
-    from livestage.client.batch_selection import describe_steps
+    from livestage.client.batch_selection import describe_step_ranges, describe_steps
     from livestage.client.carry_over import carry_over_batches
 
     with create_client(config) as client:
@@ -81,8 +81,9 @@ def carry_over_history(
         print(f"Submitted {result.batch_count} batches.{summary}")
     if result.rolled_back_steps:
         print(
-            f"The abandoned history rolled back {describe_steps(result.rolled_back_steps)}, which this job "
-            "still has. To undo them, run `livestage rollback` with --retrain for the later steps.",
+            f"The abandoned history rolled back {describe_step_ranges(result.rolled_back_steps)}, as this "
+            "job numbers them, and this job still has their updates. To undo them, run `livestage rollback` "
+            "with --retrain for the other steps after the first.",
             file=sys.stderr,
         )
     if result.duplicate_steps:

@@ -36,7 +36,7 @@ def format_carried_producer(origin: bytes) -> str:
     return CARRIED_OVER_PRODUCER if origin == _UNKNOWN_KEY else f"{CARRIED_OVER_PRODUCER}-{origin.hex()}"
 
 
-def _compute_carried_key(origin: bytes) -> bytes:
+def compute_carried_key(origin: bytes) -> bytes:
     return compute_producer_key(format_carried_producer(origin))
 
 
@@ -72,7 +72,7 @@ class BatchMatcher:
     def has_other_producer(self, record: BatchRecord) -> bool:
         """Return whether an own batch has the bytes of `record` and another origin."""
         origin = compute_origin(record.producer)
-        return bool(self._get_own_keys(record) - {origin, _compute_carried_key(origin)})
+        return bool(self._get_own_keys(record) - {origin, compute_carried_key(origin)})
 
     def find_unmatched_batches(self, records: Iterable[BatchRecord]) -> dict[BatchRecord, bytes]:
         """Return the origin of each of `records` that the job lacks. Each own batch matches once."""
@@ -94,7 +94,7 @@ class BatchMatcher:
                 consume_key(record, list_keys(record))
         for record in list(filter(is_retrained, unmatched)):
             for origin in +limits[record.batch_digest]:
-                if consume_key(record, [origin, _compute_carried_key(origin)]):
+                if consume_key(record, [origin, compute_carried_key(origin)]):
                     limits[record.batch_digest][origin] -= 1
                     break
         for list_keys in (self._list_keys_of_unknown_origin, _list_unknown_key):
@@ -141,7 +141,7 @@ def _list_own_key(record: BatchRecord) -> list[bytes]:
 
 
 def _list_carried_key(record: BatchRecord) -> list[bytes]:
-    return list({_compute_carried_key(compute_origin(record.producer))} - {_UNKNOWN_KEY})
+    return list({compute_carried_key(compute_origin(record.producer))} - {_UNKNOWN_KEY})
 
 
 def _list_unknown_key(record: BatchRecord) -> list[bytes]:

@@ -109,6 +109,12 @@ def describe_steps(steps: Sequence[int]) -> str:
     return f"{count} steps from {min(steps)} to {max(steps)}"
 
 
+def describe_step_ranges(steps: Iterable[int]) -> str:
+    """Unlike `describe_steps`, it shows which steps between the first and the last are omitted."""
+    groups = itertools.groupby(enumerate(sorted(set(steps))), lambda item: item[1] - item[0])
+    return ", ".join(describe_steps([step for _, step in group]) for _, group in groups)
+
+
 def drop_damaged_batches(
     job: StoppedJob, batches: Iterable[PlannedBatch], is_loss_accepted: bool, losses: list[str]
 ) -> list[PlannedBatch]:
@@ -156,6 +162,12 @@ def fill_sequence_gaps(
     ]
     # Each job's leader numbers its own rollbacks' empty batches.
     return [batch for batch in filled if batch.record.producer != ROLLBACK_PRODUCER]
+
+
+def list_inherited_steps(client: ApiClient, records: Sequence[BatchRecord]) -> list[int]:
+    """Return the steps of those `records` whose sequence numbers the job has inherited without a batch."""
+    inherited = {name: client.get_inherited_producer(name) for name in {item.producer for item in records}}
+    return [r.step for r in records if not inherited[r.producer].count_steps(r.sequence - 1, r.sequence)]
 
 
 def submit_planned_batches(

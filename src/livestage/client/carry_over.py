@@ -24,16 +24,18 @@ from livestage.client.batch_selection import (
     describe_steps,
     drop_damaged_batches,
     fill_sequence_gaps,
+    list_inherited_steps,
     report_damage,
     select_batches,
     submit_planned_batches,
 )
 from livestage.client.errors import WaitTimeoutError
+from livestage.client.rolled_back_steps import list_rolled_back_steps
 from livestage.client.session import compute_deadline
 from livestage.client.stopped_job import StoppedJob, group_by_history
 from livestage.client.trimmed_steps import iterate_trimmed_steps
-from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.records import BatchRecord, CommitRecord
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.records import ROLLBACK_PRODUCER, BatchRecord, CommitRecord
 from livestage.storage.batch_index import RETRAIN_PREFIX, IndexRow, compute_producer_key
 
 POLL_INTERVAL_S = 0.05
@@ -69,14 +71,45 @@ def carry_over_batches(
         if (problem := other.find_unknown_queue()) is not None:
             report_damage(problem, is_loss_accepted, result.losses)
     for other in others:
-        batches, origins, duplicates = _list_missing_batches(client, other, is_loss_accepted, result)
+        head, last_sequences = _read_head_and_sequences(client, other)
+        batches, origins, duplicates = _list_missing_batches(
+            client, other, head, last_sequences, is_loss_accepted, result
+        )
         batches = drop_damaged_batches(other, batches, is_loss_accepted, result.losses)
         records = [record for record, is_submitted in batches if is_submitted]
-        batches = _assign_sequences(client, other, batches, origins)
+        batches = _assign_sequences(other, batches, origins, last_sequences)
         submit_planned_batches(client, other, batches, lambda *_: None)
+        _check_batches_have_steps(client, batches)
         result.batch_count += len(records)
         result.duplicate_steps += [record.step for record in records if record in duplicates]
     return result
+
+
+def _read_head_and_sequences(client: ApiClient, other: StoppedJob) -> tuple[int, Counter[str]]:
+    """Return a head, and the last sequence numbers of the producers that a carry-over of `other` can use.
+
+    No number is of a later step, and the `carried-over` ones are exactly those at the head. So whatever an
+    overlapping command submits after the head, this one submits as a repeat or a conflict.
+    """
+    names = set(other.get_last_batches())
+    if other.state is not None and other.state.settings.retraining is not None:
+        names.add(other.state.settings.retraining.producer)
+    origins = map(compute_origin, {CARRIED_OVER_PRODUCER, RETRAIN_PREFIX, *names})
+    carried_names = set(map(format_carried_producer, origins))
+    names = (names | carried_names) - {ROLLBACK_PRODUCER}
+    while True:
+        sequences = Counter({name: client.get_last_sequence(name) for name in names})
+        head = _wait_for_queued_batches(client)
+        if all(client.get_last_sequence(name) == sequences[name] for name in carried_names):
+            return head, sequences
+
+
+def _check_batches_have_steps(client: ApiClient, batches: Sequence[PlannedBatch]) -> None:
+    if steps := list_inherited_steps(client, [record for record, is_submitted in batches if is_submitted]):
+        raise LivestageError(
+            f"an overlapping command passed over the sequence numbers of the abandoned history's "
+            f"{describe_steps(steps)}. Repeat this command to submit those batches"
+        )
 
 
 def _wait_for_queued_batches(client: ApiClient) -> int:
@@ -128,14 +161,18 @@ def _find_trimmed_common_step(
 
 
 def _list_missing_batches(
-    client: ApiClient, other: StoppedJob, is_loss_accepted: bool, result: CarryOverResult
+    client: ApiClient,
+    other: StoppedJob,
+    head: int,
+    last_sequences: Counter[str],
+    is_loss_accepted: bool,
+    result: CarryOverResult,
 ) -> tuple[list[PlannedBatch], dict[BatchRecord, bytes], set[BatchRecord]]:
     """Compare the two histories' batches. One that the running job has skipped stays skipped.
 
     Also return the origins of those that can need renumbering, and those whose bytes the job has under
     another producer.
     """
-    head = _wait_for_queued_batches(client)
     own_steps = range(client.get_log_info().first_step, head + 1)
 
     def find_own_record(step: int) -> CommitRecord | None:
@@ -161,7 +198,6 @@ def _list_missing_batches(
         result.losses.append(
             f"the abandoned log is trimmed, and lacks the batches before step {other.first_step}"
         )
-    result.rolled_back_steps += [record.step for record in selection.discarded_batches]
 
     originals = _list_common_originals(selection, base_step, find_record)
     abandoned_batches = [*(PlannedBatch(record, False) for record in originals), *selection.batches]
@@ -171,7 +207,7 @@ def _list_missing_batches(
     for row in trimmed_rows:
         matcher.add_own_batch(row.batch_digest, row.producer_key)
     carried_counts, carried_digests = Counter[str](), set[str]()
-    step = max(base_step + 1, own_steps.start)
+    step, own_commits = max(base_step + 1, own_steps.start), []
     while step <= head:
         commits = client.get_commits(step)
         for commit in commits:
@@ -180,18 +216,19 @@ def _list_missing_batches(
                 carried_counts[commit.producer] += 1
                 carried_digests.add(commit.batch_digest)
         step += len(commits)
+        own_commits += commits
+    result.rolled_back_steps += list_rolled_back_steps(
+        selection, find_record, trimmed_rows, own_commits, find_own_record
+    )
 
-    last_sequences = _get_last_sequences(client, selection.batches)
     first_comparable_step, has_trimmed_carry_over = 0, False
     if common_step is None and own_steps.start > 1:
         # The job's trimmed steps can be common ones, or be those of an earlier carry-over.
         other_last = other.find_record(other.head)
         is_complete = own_first and other_last and own_first.committed_unix_s < other_last.committed_unix_s
         first_comparable_step = own_steps.start if is_complete else other.tail + 1
-        producers = {CARRIED_OVER_PRODUCER, RETRAIN_PREFIX, *other.get_last_batches()}
         has_trimmed_carry_over = not is_complete and any(
-            client.get_last_sequence(name) > carried_counts[name]
-            for name in map(format_carried_producer, map(compute_origin, producers))
+            last_sequences[name] > carried_counts[name] for name in filter(is_carried_over, last_sequences)
         )
 
     def is_taken(record: BatchRecord) -> bool:
@@ -261,17 +298,11 @@ def _is_renumbered(record: BatchRecord) -> bool:
     return is_carried_over(record.producer) or is_retrained(record)
 
 
-def _get_last_sequences(client: ApiClient, batches: Sequence[PlannedBatch]) -> Counter[str]:
-    """The queued batches of version 0.1 have no producer."""
-    names = {record.producer for record, _ in fill_sequence_gaps(batches, {})} - {""}
-    return Counter({name: client.get_last_sequence(name) for name in names})
-
-
 def _assign_sequences(
-    client: ApiClient,
     other: StoppedJob,
     batches: Sequence[PlannedBatch],
     origins: Mapping[BatchRecord, bytes],
+    last_sequences: Counter[str],
 ) -> list[PlannedBatch]:
     """Keep each number that is free, and advance the producers over those that are not submitted.
 
@@ -279,10 +310,7 @@ def _assign_sequences(
     the job's log to have the original of each batch with `RETRAIN_PREFIX`.
     """
     batches = fill_sequence_gaps(batches, other.get_last_batches())
-    last_sequences, assigned = _get_last_sequences(client, batches), []
-    carried_sequences = {
-        name: client.get_last_sequence(name) for name in map(format_carried_producer, set(origins.values()))
-    }
+    carried_sequences, assigned = last_sequences.copy(), []
     for record, is_submitted in batches:
         is_free = record.sequence > last_sequences[record.producer]
         needs_renumbering = is_submitted and (_is_renumbered(record) or not is_free)

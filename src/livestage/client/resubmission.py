@@ -14,6 +14,7 @@ from livestage.client.batch_selection import (
     describe_steps,
     drop_damaged_batches,
     fill_sequence_gaps,
+    list_inherited_steps,
     report_damage,
     select_batches,
     submit_planned_batches,
@@ -90,11 +91,7 @@ def submit_batches(client: Client, plan: Resubmission, on_progress: Callable[[in
 
 def _check_omitted_batches(client: Client, plan: Resubmission) -> None:
     """The successor takes no batch under a sequence number that an earlier call has passed over."""
-    records = plan.list_submitted_records()
-    inherited = {name: client.get_inherited_producer(name) for name in {item.producer for item in records}}
-    if steps := [
-        r.step for r in records if not inherited[r.producer].count_steps(r.sequence - 1, r.sequence)
-    ]:
+    if steps := list_inherited_steps(client, plan.list_submitted_records()):
         problem = f"an earlier `log resubmit` omitted the batches of the old job's {describe_steps(steps)}"
         if not plan.is_loss_accepted:
             raise InvalidInputError(
