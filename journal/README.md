@@ -143,6 +143,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A drain stopped a sharded job in which a holder reached only the leaver](bugs/blocked-drain-stops-sharded-job.md)
 - [A leader with a full or refilling disk blocked `recover`](bugs/full-leader-disk.md)
 - [A leader with a hung disk answered no read of the log](bugs/hung-leader-disk.md)
+- [A leader served steps of another history from a peer, and downloaded too much](bugs/peer-log-reads-unverified.md)
+- [A repair or a refill copied steps of another history](bugs/log-repaired-from-another-history.md)
 - [A damaged spool file hid an unavailable step](bugs/damaged-spool-counts-as-available.md)
 - [A very long queue slows the coordinators (open)](bugs/long-queue-slows-coordinators.md)
 - [A Total row was trained on](bugs/feed-total-row-is-not-trained-on.md)
@@ -557,6 +559,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A survivor's streams starved its copy](bugs/survivor-streams-starve-its-copy.md)
 - [`history carry-over` dropped batches whose bytes another producer had submitted](bugs/carry-over-drops-equal-batches.md)
 - [`history carry-over` repeated batches that one of two abandoned histories had retrained](bugs/carry-over-repeats-retrained-batches.md)
+- [Two overlapping runs of `history carry-over` trained on batches twice](bugs/overlapping-carry-overs-train-twice.md)
+- [`history carry-over` named the wrong rolled-back steps](bugs/carry-over-names-wrong-rolled-back-steps.md)
+- [A replay by revision could not pass a rollback to an earlier revision](bugs/replay-by-revision-stops-at-rollback.md)
 - [`history carry-over` took a renumbered batch for any producer's equal batch](bugs/carry-over-omits-equal-renumbered-batch.md)
 - [Three answers that need data which no longer exists (open)](bugs/answers-that-need-deleted-records.md)
 - [`history carry-over` mixed the directories of two histories](bugs/carry-over-mixes-two-histories.md)
