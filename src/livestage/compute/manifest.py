@@ -11,6 +11,7 @@ from torch import nn
 
 from livestage.compute.check.import_seeds import check_import_seeds_known
 from livestage.compute.check.job_trial import JobTrial
+from livestage.compute.check.repeated_builds import RepeatedBuilds
 from livestage.compute.check.stale_caches import check_no_stale_cache
 from livestage.compute.check.trial import report_model_errors
 from livestage.compute.executor import TorchStageExecutor, construct_model
@@ -46,13 +47,16 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
     result microbatches would falsify gets one microbatch. Holds one stage in memory at a time, and calls
     `on_stage` once for each.
     """
-    manifest = _build_tested_manifest(resolve_build_version(config, config.initial_snapshot), on_stage)
+    config = resolve_build_version(config, config.initial_snapshot)
+    manifest = _build_tested_manifest(config, on_stage, is_new_job=True)
     with report_model_errors("the successor's constants"):
         check_import_seeds_known(manifest.config)
     return manifest
 
 
-def _build_tested_manifest(config: JobConfig, on_stage: Callable[[int], None] | None) -> JobManifest:
+def _build_tested_manifest(
+    config: JobConfig, on_stage: Callable[[int], None] | None, is_new_job: bool = False
+) -> JobManifest:
     activate_profile(get_core_count())
     snapshot_checksum: bytes | msgspec.UnsetType = msgspec.UNSET
     if config.initial_snapshot is not None:
@@ -67,6 +71,7 @@ def _build_tested_manifest(config: JobConfig, on_stage: Callable[[int], None] | 
         fused_recurrence=config.fused_recurrence is not False,
         compute_version=COMPUTE_VERSION,
     )
+    repeated_builds = RepeatedBuilds(config) if is_new_job else None
     config = _resolve_split(config)
     report_stage = functools.cache(on_stage or (lambda stage: None))
     reason: str | msgspec.UnsetType = msgspec.UNSET
@@ -80,6 +85,8 @@ def _build_tested_manifest(config: JobConfig, on_stage: Callable[[int], None] | 
     if reason is not msgspec.UNSET:
         trial = JobTrial(config, 1)
         trial.run_stages(report_stage)
+    if repeated_builds:
+        repeated_builds.check_stages(config, trial.stages)
     model_class = type(trial.model)
     return JobManifest(
         job_id=uuid.uuid4().hex,

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from livestage.compute.check.profiles import DURATION_FIELDS, JobProfile, StageProfile
+from livestage.compute.check.repeated_builds import rebuild_stage
 from livestage.compute.check.splitting import find_microbatch_effect
 from livestage.compute.check.trial import (
     ExampleStep,
@@ -61,13 +62,7 @@ def _profile_stage(
 ) -> tuple[StageProfile, list[list[Buffer]]]:
     """Run two steps, then repeat the second in a new executor, as a server that takes over the stage does."""
     first_inputs, inputs = payloads  # They differ if the first step fills a cache.
-    executor = TorchStageExecutor(manifest.config, stage, expects_pins=False)
-    executor.prepare()
-    if executor.initialize() != manifest.stages[stage].initial_digest:
-        raise InvalidInputError(
-            "two builds gave different initial weights; the model may read a file or a library's state. "
-            "Draw them from the default generators, or use initial_snapshot"
-        )
+    executor = rebuild_stage(manifest.config, stage, manifest.stages[stage])
     first_outputs = _run_step(executor, example, first_inputs)[1]
     image = executor.capture()
     example = ExampleStep(replace(example.spec, step=2), example.batch)
