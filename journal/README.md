@@ -406,6 +406,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Devices with equal interface names were one series](bugs/feed-devices-with-equal-interface-names-are-separate-series.md)
 - [Each export restarted a copy](bugs/export-restarts-copy.md)
 - [Each stage had another build's weights and constants](bugs/stages-draw-different-builds.md)
+- [A build that drew from the constructor's generator never trained](bugs/constructor-generator-never-trains.md)
 - [Events omitted revocations](bugs/events-omitted-revocations.md)
 - [Every update advanced a resumed schedule](bugs/update-advances-resumed-schedule.md)
 - [Every update reset a rate that the optimizer decays](bugs/update-resets-rate-that-optimizer-decays.md)
