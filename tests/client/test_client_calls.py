@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import socket
 from types import SimpleNamespace
 from unittest import mock
@@ -66,8 +67,15 @@ def test_repeated_validation_is_stored_once():
     assert [result.step for result in results] == [1, 2]
 
 
-def test_killed_tensorboard_run_repeats_no_point(tmp_path):
+def list_written_steps(run_directory):
     loaders = pytest.importorskip("tensorboard.backend.event_processing.event_file_loader")
+    paths = run_directory.glob("events*")
+    events = [event for path in paths for event in loaders.EventFileLoader(str(path)).Load()]
+    return sorted(event.step for event in events if event.summary.value)
+
+
+def test_killed_tensorboard_run_repeats_no_point(tmp_path):
+    pytest.importorskip("tensorboard")
     commits = [SimpleNamespace(step=step, loss=1.0, committed_unix_s=1.0) for step in range(1, 5)]
     client = mock.Mock(iterate_validations=list, get_log_info=lambda: SimpleNamespace(first_step=1, head=4))
     client.get_commits.side_effect = [commits[:2], SystemExit]
@@ -79,10 +87,22 @@ def test_killed_tensorboard_run_repeats_no_point(tmp_path):
     client.get_commits = lambda first_step: commits[first_step - 1 :]
     with contextlib.closing(EventFileWriter(client, tmp_path)) as writer:
         writer.write_new_points()
-    events = [
-        event for path in tmp_path.glob("events*") for event in loaders.EventFileLoader(str(path)).Load()
-    ]
-    assert sorted(event.step for event in events if event.summary.value) == [1, 2, 3, 4]
+    assert list_written_steps(tmp_path) == [1, 2, 3, 4]
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
+def test_tensorboard_continues_after_a_full_disk(tmp_path):
+    records = pytest.importorskip("tensorboard.summary.writer.record_writer")
+    commits = [SimpleNamespace(step=step, loss=1.0, committed_unix_s=1.0) for step in range(1, 5)]
+    client = mock.Mock(iterate_validations=list, get_log_info=lambda: SimpleNamespace(first_step=1, head=4))
+    client.get_commits = lambda first_step: commits[first_step - 1 :]
+    with contextlib.closing(EventFileWriter(client, tmp_path)) as writer:
+        with mock.patch.object(records.RecordWriter, "write", side_effect=OSError(errno.ENOSPC, "full")):
+            for _ in range(3):
+                with pytest.raises(OSError, match="full"):
+                    writer.write_new_points()
+        writer.write_new_points()
+    assert list_written_steps(tmp_path) == [1, 2, 3, 4]
 
 
 def test_export_to_a_hung_disk_blames_no_member(tmp_path, monkeypatch):

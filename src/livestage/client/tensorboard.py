@@ -1,5 +1,6 @@
 """Copies a job's training loss and validation results to TensorBoard event files."""
 
+import contextlib
 import itertools
 import os
 import re
@@ -34,12 +35,32 @@ class EventFileWriter:
     """Continues after what earlier writers have written to `run_directory`."""
 
     def __init__(self, client: ApiClient, run_directory: Path) -> None:
+        self._client, self._run_directory = client, run_directory
+        self._resources = contextlib.ExitStack()
+        self._has_write_failed = False
+        self._open_event_file()
+
+    def write_new_points(self) -> None:
+        # After one failed write, TensorBoard's writer raises that error in every call.
+        if self._has_write_failed:
+            with contextlib.suppress(OSError):
+                self.close()
+            self._open_event_file()
+        try:
+            self._append_new_points()
+        except OSError:
+            self._has_write_failed = True
+            raise
+
+    def close(self) -> None:
+        self._resources.close()
+
+    def _open_event_file(self) -> None:
         try:
             from tensorboard.summary import Writer
         except ImportError as error:
             raise LivestageError(f"{error}: run `pip install tensorboard`") from error
-        self._client = client
-        self._run_directory, position_path = run_directory, run_directory / _POSITION_FILE
+        run_directory, position_path = self._run_directory, self._run_directory / _POSITION_FILE
         try:
             self._position = msgspec.json.decode(position_path.read_bytes(), type=_Position)
         except FileNotFoundError:
@@ -48,12 +69,13 @@ class EventFileWriter:
             raise InvalidInputError(f"{position_path}: {error}; use another directory") from error
         self._remove_uncounted_points()
         earlier_paths = set(run_directory.glob("events*"))
-        self._writer = Writer(str(run_directory))
+        self._writer = self._resources.enter_context(contextlib.closing(Writer(str(run_directory))))
         self._writer.flush()
         (self._event_path,) = set(run_directory.glob("events*")) - earlier_paths
         self._save_position()
+        self._has_write_failed = False
 
-    def write_new_points(self) -> None:
+    def _append_new_points(self) -> None:
         client, position = self._client, self._position
         results = itertools.takewhile(lambda item: item != position.validation, client.iterate_validations())
         for result in reversed(list(results)):
@@ -67,14 +89,13 @@ class EventFileWriter:
                 position.step = commit.step
         self._save_position()
 
-    def close(self) -> None:
-        self._writer.close()
-
     def _remove_uncounted_points(self) -> None:
         name, byte_count = self._position.event_file, self._position.event_file_bytes
         for path in self._run_directory.glob("events*"):
             if path.name == name and path.stat().st_size > byte_count:
                 os.truncate(path, byte_count)
+            elif not path.stat().st_size:  # Each attempt on a full disk leaves one.
+                path.unlink()
 
     def _write_point(self, tag: str, value: float | None, step: int, unix_time: float) -> None:
         if value is not None:
