@@ -218,6 +218,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job with slow steps could not be rolled back](bugs/slow-step-prevents-rollback.md)
 - [A job without any batch stayed healthy](bugs/healthy-without-any-batch.md)
 - [A killed `tensorboard` command repeated points](bugs/killed-tensorboard-repeats-points.md)
+- [`tensorboard --every` stopped after a full disk](bugs/tensorboard-stops-after-full-disk.md)
+- [A revoked worker kept a warning](bugs/revoked-worker-keeps-warning.md)
 - [A lagging survivor on a read-only disk was never copied](bugs/restarted-lagging-survivor-with-read-only-disk.md)
 - [A layer that only masked rows used lost its momentum and decay](bugs/masked-microbatch-skips-parameter-update.md)
 - [A leader that no worker heard kept its lease](bugs/leader-without-witness-keeps-lease.md)

@@ -255,6 +255,16 @@ def test_revoked_worker_is_replaced_under_the_next_leader_too(simulation: Simula
     assert other.process.machine.machine.view.revoked == (revoked.name,)
 
 
+def test_revoked_worker_does_not_count_as_registered(simulation: Simulation) -> None:
+    cluster = simulation.cluster
+    names = [worker.name for worker in cluster.get_status().workers if worker.stage is None]
+    revoked = cluster.get_holders(0)[0]
+    assert call_method(simulation, "revoke_names", [*names, revoked.name]) is None
+    wait_until(simulation, lambda: revoked not in cluster.get_holders(0), 10)
+    kinds = {condition.kind.value for condition in cluster.get_status().conditions}
+    assert kinds & {"fleet_too_small", "low_redundancy"} == {"fleet_too_small"}
+
+
 def test_restarted_coordinator_refuses_a_revoked_worker_before_it_hears_a_peer(
     simulation: Simulation, monkeypatch: pytest.MonkeyPatch
 ) -> None:

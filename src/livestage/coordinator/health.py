@@ -371,7 +371,8 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
         advice = "Start or uncordon another server, or cancel the drain."
         yield Condition(Kind.DRAIN_AT_RISK, WARNING, message, advice)
     configured_count = facts.configured_holders
-    possible_count = min(configured_count, len(facts.workers) // len(facts.stages))
+    registered_count = sum(not worker.is_revoked for worker in facts.workers)
+    possible_count = min(configured_count, registered_count // len(facts.stages))
     reduced = [stage for stage in facts.stages if QUORUM_SIZE <= len(stage.holders) < possible_count]
     if reduced:
         names = format_stages([stage.stage for stage in reduced])
@@ -391,7 +392,7 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
         yield Condition(Kind.WORKER_QUARANTINED, WARNING, message, advice)
     if possible_count < configured_count:
         message = (
-            f"Registered workers: {len(facts.workers)}. {configured_count} holders for each stage "
+            f"Registered workers: {registered_count}. {configured_count} holders for each stage "
             f"need {configured_count * len(facts.stages)}."
         )
         yield Condition(Kind.FLEET_TOO_SMALL, NOTICE, message, "Start or add workers.")

@@ -66,6 +66,7 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     """The Unix time at which a draining server will be taken."""
     replacement_delay_s: float | None = None
     """For how much longer the stage waits for this offline member, before another server gets a copy."""
+    is_revoked: bool = False
 
 
 class StageStatus(Struct, frozen=True, kw_only=True):

@@ -39,7 +39,7 @@ def collect_facts(
     delays_s = _find_replacement_delays(leader) if any(stage.offline for stage in stages) else {}
     workers = tuple(
         _create_worker_status(
-            fleet.workers[name], state.term, leader.migrations.get_problem(name), delays_s.get(name)
+            leader, fleet.workers[name], leader.migrations.get_problem(name), delays_s.get(name)
         )
         for name in sorted(fleet.workers)
     )
@@ -162,9 +162,9 @@ def _find_halt(leader: Leader) -> Halt | None:
 
 
 def _create_worker_status(
-    worker: WorkerState, term: int, problem: str | None, replacement_delay_s: float | None
+    leader: Leader, worker: WorkerState, problem: str | None, replacement_delay_s: float | None
 ) -> WorkerStatus:
-    member, heartbeat = worker.member, worker.heartbeat
+    member, heartbeat, term = worker.member, worker.heartbeat, leader.state.term
     if heartbeat is not None:
         problem = STALLED_DISK_PROBLEM if heartbeat.is_disk_stalled else problem
         problem = heartbeat.refusal or heartbeat.disk_error or problem
@@ -185,6 +185,7 @@ def _create_worker_status(
         counters=WorkerCounters() if heartbeat is None else heartbeat.counters,
         drain_deadline=None if member.role is Role.RELEASED else member.drain_deadline,
         replacement_delay_s=None if worker.is_live else replacement_delay_s,
+        is_revoked=member.name in leader.state.settings.revoked,
     )
 
 
