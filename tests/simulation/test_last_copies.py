@@ -1,6 +1,7 @@
 """A stage is not lost while a server can still read it, or could have copied it."""
 
 import errno
+import os
 from collections.abc import Callable
 from dataclasses import replace
 
@@ -27,12 +28,12 @@ def get_halt_reason(simulation: Simulation) -> HaltReason | None:
     return status.halt.reason if status and status.halt else None
 
 
-def make_unreadable(node: Node, is_unreadable: Callable[[str], bool]) -> None:
+def make_unreadable(node: Node, is_unreadable: Callable[[str], bool], error_number: int = errno.EIO) -> None:
     read = node.disk.read
 
     def read_or_fail(path: str, offset: int = 0, length: int | None = None) -> memoryview:
         if is_unreadable(path):
-            raise OSError(errno.EIO, "Input/output error")
+            raise OSError(error_number, os.strerror(error_number))
         return read(path, offset, length)
 
     node.disk.read = read_or_fail
@@ -216,6 +217,22 @@ def test_survivor_loads_its_other_checkpoint_if_one_is_unreadable(index: int) ->
         make_unreadable(survivor, list_checkpoints()[index].__eq__)
         simulation.cluster.start_node(survivor)
         simulation.require_progress("the_survivor_returns")
+
+
+@pytest.mark.parametrize("error_number", [errno.EUCLEAN, errno.EBADMSG])
+def test_files_with_damaged_file_system_metadata_are_replaced(error_number: int) -> None:
+    with create_simulation(settings=Settings(server_count=4, holders_per_stage=2)) as simulation:
+        simulation.warm_up()
+        holder = simulation.cluster.get_holders(0)[0]
+        simulation.cluster.kill_node(holder)
+        damaged_inodes = dict(holder.disk.iterate_files())
+
+        def is_damaged(path: str) -> bool:
+            return (path, damaged_inodes.get(path)) in holder.disk.iterate_files()
+
+        make_unreadable(holder, is_damaged, error_number)
+        simulation.cluster.start_node(holder)
+        simulation.require_progress("the_holder_returns")
 
 
 def test_survivor_repeats_a_step_whose_record_is_unreadable() -> None:

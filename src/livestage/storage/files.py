@@ -18,6 +18,8 @@ from livestage.protocol.errors import CorruptDataError, InvalidInputError
 
 TEMPORARY_SUFFIX = ".tmp"
 PROBE_FILE = "probe"
+DAMAGE_ERRNOS = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
+"""A bad sector, and the `EFSCORRUPTED` and `EFSBADCRC` that ext4 and XFS return for damaged metadata."""
 _BLOCK_SIZE = 4096
 _LARGE_SIZE = 1 << 20
 _DIRECT_WRITE_SIZE = 4 << 20
@@ -48,9 +50,12 @@ def suppress_errno(error_number: int) -> Iterator[None]:
 
 def read_small_file(file_system: FileSystem, path: str) -> memoryview:
     """Return all of `path`. A bad sector raises `CorruptDataError`, like any other damage."""
-    with suppress_errno(errno.EIO):
+    try:
         return file_system.read(path)
-    raise CorruptDataError(f"{path}: {os.strerror(errno.EIO)}")
+    except OSError as error:
+        if error.errno not in DAMAGE_ERRNOS:
+            raise
+        raise CorruptDataError(f"{path}: {error.strerror}") from error
 
 
 def write_file_atomically(file_system: FileSystem, path: str, parts: Sequence[Buffer]) -> None:

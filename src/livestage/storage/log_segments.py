@@ -1,7 +1,6 @@
 """Random access to the entries of a log's segment files."""
 
 import contextlib
-import errno
 import posixpath
 
 import msgspec
@@ -10,6 +9,7 @@ from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.records import CommitRecord
 from livestage.storage import log_format
+from livestage.storage.files import DAMAGE_ERRNOS
 from livestage.storage.log_format import HEADER_SIZE, EntryHeader, LogDamageError, LogEntry, TrimMarker
 
 MAX_INDEXED_SEGMENTS = 8
@@ -36,7 +36,7 @@ class LogSegments:
         except FileNotFoundError:
             return 1
         except OSError as error:
-            if error.errno != errno.EIO:
+            if error.errno not in DAMAGE_ERRNOS:
                 raise
             raise CorruptDataError(f"{path} is unreadable: {error}") from error
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -97,7 +97,7 @@ class LogSegments:
         except FileNotFoundError as error:
             raise LogDamageError(step, "the segment file is absent") from error
         except OSError as error:
-            if error.errno != errno.EIO:
+            if error.errno not in DAMAGE_ERRNOS:
                 raise
             raise log_format.UnreadableEntryError(step, str(error)) from error
 

@@ -12,7 +12,7 @@ from livestage.protocol.errors import CorruptDataError, InvalidInputError, Lives
 from livestage.protocol.job import JobManifest
 from livestage.protocol.manifest_file import encode_manifest
 from livestage.storage import log_format
-from livestage.storage.files import write_file_atomically
+from livestage.storage.files import DAMAGE_ERRNOS, write_file_atomically
 from livestage.storage.log_format import LogDamageError, LogEntry
 from livestage.storage.log_segments import LogSegments
 from livestage.storage.snapshots import MAX_HEADER_BYTES
@@ -181,7 +181,7 @@ class LogWriter:
             data = self._file_system.read(self._get_path(log_format.MANIFEST_FILE))
             return log_format.decode_manifest_file(data)
         except (OSError, LivestageError) as error:
-            if isinstance(error, OSError) and error.errno not in (errno.ENOENT, errno.EIO):
+            if isinstance(error, OSError) and error.errno not in (errno.ENOENT, *DAMAGE_ERRNOS):
                 raise
             return None
 

@@ -1,12 +1,12 @@
 """The figures and problems of one incarnation, which heartbeats carry to the leader."""
 
 import enum
-import errno
 
 from msgspec.structs import replace
 
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.messages import View, WorkerCounters
+from livestage.storage.files import DAMAGE_ERRNOS
 from livestage.worker.actions import Outbox
 
 
@@ -68,4 +68,4 @@ def is_file_lost(error: Exception, view: View, has_alternative: bool = False) ->
     """
     if not isinstance(error, OSError) or isinstance(error, FileNotFoundError):
         return True
-    return error.errno == errno.EIO and (has_alternative or bool(view.get_other_holders()))
+    return error.errno in DAMAGE_ERRNOS and (has_alternative or bool(view.get_other_holders()))
