@@ -322,3 +322,22 @@ def test_reclaimed_stage_takes_the_stateless_learner_of_a_lost_stage(copy_s: flo
             cluster.replace_disk(node)
         cluster.start_stopped_nodes()
         simulation.require_progress("the_return")
+
+
+SERIAL_COPIES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the survivor cannot vote, so two copies of 12 s run in series"
+)
+
+
+@pytest.mark.parametrize("bytes_per_s", [1e6, pytest.param(1e5, marks=SERIAL_COPIES)], ids=["fast", "slow"])
+def test_former_holders_copy_a_survivor_whose_disk_hangs(bytes_per_s: float) -> None:
+    settings = replace(TWO_SPARES, checkpoint_interval_steps=1000, link_bytes_per_s=(bytes_per_s,))
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        convert_to_spares(simulation, cluster.get_holders(0))
+        simulation.scheduler.run_for(10)
+        survivor, other_holder = cluster.get_holders(0)
+        survivor.disk_slowdown = 1e9
+        cluster.kill_node(other_holder)
+        assert_commits_resume(simulation)

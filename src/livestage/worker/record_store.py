@@ -127,6 +127,8 @@ class RecordStore:
         """The write of `_writing_step` is a `_WriteStagedRecord`, which leaves that step's file unchanged."""
         self._write_retry_time = self._read_retry_time = self._prune_time = -math.inf
         self._queued_read_count = 0
+        self._read_start_time = 0.0
+        """When the oldest queued read for a peer became the next one to run."""
         self._write_latencies_s = deque([0.0] * _LATENCY_SAMPLE_COUNT, _LATENCY_SAMPLE_COUNT)
         self._write_start_time = 0.0
         self.write_latency_s = 0.0
@@ -167,8 +169,13 @@ class RecordStore:
         return None
 
     def serve_range(self, peer: str, request: ReadRequest, settled_version: int) -> None:
+        """A hung disk gives a refusal, not silence, so that a learner copies the state in memory instead."""
         size = self.sizes.get(request.version, 0) if request.version <= settled_version else 0
-        if is_range_valid(request, self._context.stage, size) and self._queued_read_count < _MAX_QUEUED_READS:
+        if not self._queued_read_count:
+            self._read_start_time = self._context.outbox.now
+        is_stalled = self._context.outbox.now - self._read_start_time >= TIMEOUTS.demotion_s
+        can_read = not is_stalled and self._queued_read_count < _MAX_QUEUED_READS
+        if can_read and is_range_valid(request, self._context.stage, size):
             self._queued_read_count += 1
             self._context.outbox.start_task(_ReadRange(peer, request))
         else:
@@ -238,6 +245,7 @@ class RecordStore:
     ) -> None:
         step, response = request.version, create_refusal(request)
         self._queued_read_count -= 1
+        self._read_start_time = self._context.outbox.now
         if not isinstance(result, Exception):
             response = ReadResponse(request.request_id, self.sizes.get(step), result)
         elif step in self.sizes and is_file_lost(result, view):
