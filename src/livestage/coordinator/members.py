@@ -49,6 +49,10 @@ class Member(Struct, frozen=True, kw_only=True, array_like=True):
     previous_host: str = ""
     move_head: int = NO_VERSION
     """The head when the worker left `previous_host`."""
+    has_signal_deadline: bool = False
+    """Whether `drain_deadline` is that of a SIGTERM, which ends with the worker's process."""
+    operator_deadline: float | None = None
+    """With `has_signal_deadline`, the `drain_deadline` that applies after a restart."""
 
     def __post_init__(self) -> None:
         """Discard a value that an earlier release stored as a worker reported it, outside the bounds."""

@@ -29,14 +29,34 @@ def start_drain(roster: Roster, server: Server, kind: DrainKind, timeout_s: floa
         return
     if member.drain is None or (member.drain is DrainKind.SIGNAL and kind is DrainKind.OPERATOR):
         roster.update_member(server, "drain_started", drain=kind)
-    old_deadline = member.drain_deadline
-    if timeout_s is not None and (
-        old_deadline is None or roster.unix_time + timeout_s < old_deadline - TIMEOUTS.silence_s
-    ):
-        roster.update_member(server, None, drain_deadline=roster.unix_time + timeout_s)
+    if timeout_s is None:
+        return
+    deadline = roster.unix_time + timeout_s
+    if _is_earlier(deadline, member.drain_deadline):
+        roster.update_member(server, None, drain_deadline=deadline)
+        if kind is DrainKind.SIGNAL and not member.has_signal_deadline:
+            roster.update_member(
+                server, None, has_signal_deadline=True, operator_deadline=member.drain_deadline
+            )
+    is_hidden_by_signal = kind is DrainKind.OPERATOR and member.has_signal_deadline
+    if is_hidden_by_signal and _is_earlier(deadline, member.operator_deadline):
+        roster.update_member(server, None, operator_deadline=deadline)
+
+
+def _is_earlier(deadline: float, old_deadline: float | None) -> bool:
+    return old_deadline is None or deadline < old_deadline - TIMEOUTS.silence_s
+
+
+def clear_signal_deadline(roster: Roster, server: Server) -> None:
+    if server.member.has_signal_deadline:
+        deadline = server.member.operator_deadline
+        roster.update_member(
+            server, None, drain_deadline=deadline, has_signal_deadline=False, operator_deadline=None
+        )
 
 
 def cancel_drain(roster: Roster, server: Server) -> None:
+    clear_signal_deadline(roster, server)
     if server.member.drain is not None:
         roster.update_member(server, "drain_cancelled", drain=None, drain_deadline=None)
     if server.member.role is Role.RELEASED:

@@ -9,7 +9,7 @@ from livestage.coordinator.leader import observation
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.drain_probes import DrainProbes
-from livestage.coordinator.leader.drains import DrainForecast, start_drain
+from livestage.coordinator.leader.drains import DrainForecast, clear_signal_deadline, start_drain
 from livestage.coordinator.leader.extra_holders import ExtraHolders
 from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
@@ -160,6 +160,8 @@ class Membership:
         self._pass_time, self._is_pass_requested, self._forecast = self._context.get_time(), False, None
         roster, workers = self.create_roster(), self._fleet.workers
         for name, heartbeat in self._fleet.registrations.items():
+            if name in roster.servers:
+                clear_signal_deadline(roster, roster.servers[name])
             observation.register_worker(roster, name, heartbeat)
         for edit in self._edits:
             edit(roster, draft)
