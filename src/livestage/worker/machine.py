@@ -44,6 +44,7 @@ from livestage.worker.report import FileKind, Report
 from livestage.worker.revision_keeper import RevisionKeeper
 from livestage.worker.revocation_keeper import RevocationKeeper, WriteRevocations
 from livestage.worker.session import StageSession
+from livestage.worker.spare_disk import ProbeSpareDisk, SpareDiskProber
 from livestage.worker.witness_keeper import WitnessKeeper, WriteWitness
 
 
@@ -88,6 +89,7 @@ class WorkerMachine:
         self._witnesses = WitnessKeeper(self._outbox)
         self._revocations = RevocationKeeper(self._outbox)
         self._readiness = ReadinessProber(self._outbox)
+        self._spare_disk = SpareDiskProber(self._outbox, self._report)
         self._neighbor_links: Sequence[NeighborLink] = ()
         self._coordinators = CoordinatorList(self._outbox, config.coordinators)
         self._leader: str | None = None
@@ -231,6 +233,7 @@ class WorkerMachine:
             self.session = None
             self._outbox.add_action(actions.StopExecutor.CLOSE)
         self._outbox.cancel_tasks(Task)
+        self._spare_disk.has_write_failed |= self._report.get_disk_error() is not None
         self._report.clear_write_errors(*FileKind)
         if stage is None:
             self.phase = WorkerPhase.IDLE
@@ -249,10 +252,13 @@ class WorkerMachine:
     def _handle_task(self, event: TaskFinished) -> None:
         if isinstance(event.task, WriteWitness):
             self._witnesses.finish_write(event.task, event.result)
+            self._spare_disk.has_write_failed |= isinstance(event.result, Exception)
             if event.task.waiting_coordinator is not None:
                 self._outbox.send(event.task.waiting_coordinator, self._create_heartbeat())
         elif isinstance(event.task, WriteRevocations):
             self._revocations.finish_write(event.task, event.result)
+        elif isinstance(event.task, ProbeSpareDisk):
+            self._spare_disk.finish_probe(event.result)
         elif isinstance(event.task, SyncProbeFile):
             self._readiness.finish_sync(event.result)
         elif isinstance(event.task, actions.InstallationTask):
@@ -284,6 +290,8 @@ class WorkerMachine:
             self._revisions.handle_tick(self.view, self.session)
         if self.session is not None:
             self.session.handle_tick()
+        elif self.phase is WorkerPhase.IDLE:
+            self._spare_disk.handle_tick()
         is_broadcast = self._outbox.now >= self._broadcast_time or self.view is None
         if is_broadcast:
             self._broadcast_time = self._outbox.now + TIMEOUTS.silence_s - TIMEOUTS.tick_s / 2
