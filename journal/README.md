@@ -281,6 +281,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A restored coordinator never caught up](bugs/restored-coordinator-never-catches-up.md)
 - [A returning holder's replay and the copy to a spare exceeded 30 s](bugs/replay-and-copy-in-series.md)
 - [SIGTERM ended a starting worker without a drain](bugs/sigterm-during-worker-startup.md)
+- [Former holders waited indefinitely for step records from a hung disk](bugs/replay-waits-for-hung-disk.md)
+- [A file that failed with `EUCLEAN` or `EBADMSG` was never replaced](bugs/file-system-checksum-errors.md)
+- [A restart by SIGTERM cancelled the operator's drain](bugs/sigterm-restart-cancels-drain.md)
+- [A spare with a read-only disk was reported as healthy](bugs/spare-with-failed-disk-is-healthy.md)
 - [A returning worker exited without the earlier `python`](bugs/worker-exits-without-earlier-python.md)
 - [A returning worker refused the job without the earlier code](bugs/returning-worker-builds-earlier-revision.md)
 - [A reused inode hid a new file where birth times are unknown](bugs/feed-reused-inode.md)
