@@ -15,7 +15,7 @@ def start_worker(
     ] = Path("worker.toml"),
 ) -> None:
     """Run one worker. SIGTERM drains it for up to drain_timeout_s. Logs are JSON lines on stderr."""
-    from livestage.worker.startup_drain import StartupDrain
+    from livestage.executor.startup_drain import StartupDrain
 
     startup_drain = StartupDrain()
 

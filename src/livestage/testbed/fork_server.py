@@ -70,10 +70,10 @@ def _preload_modules(model: str) -> None:
 
 def _run_node(request: SpawnRequest) -> int:
     from livestage.coordinator.process import run_coordinator
+    from livestage.executor.startup_drain import StartupDrain
     from livestage.protocol.config_files import load_config
     from livestage.protocol.nodes import CoordinatorConfig, WorkerConfig
     from livestage.worker.process import run_worker
-    from livestage.worker.startup_drain import StartupDrain
 
     if request.kind == "etcd":
         os.chdir(os.path.dirname(request.config_path))

@@ -12,6 +12,7 @@ from pathlib import Path
 from livestage.executor.call_queue import CallQueue
 from livestage.executor.cores import choose_thread_count, count_usable_cores
 from livestage.executor.installations import RevisedExecutor, TemplateInstallations
+from livestage.executor.startup_drain import StartupDrain
 from livestage.protocol.config_files import load_manifest
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import WorkerConfig
@@ -21,7 +22,6 @@ from livestage.storage.memory import retain_freed_memory
 from livestage.storage.revision_file import read_revision, write_revision
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.worker.driver import Worker
-from livestage.worker.startup_drain import StartupDrain
 
 _GIL_SWITCH_INTERVAL_S = 0.001
 """The longest that Python code on a lane keeps the network loop waiting."""
