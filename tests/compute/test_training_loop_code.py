@@ -12,12 +12,12 @@ from torch import nn
 
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
-from tests.compute.components import Dense
+from tests.compute.components import LENGTH, Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import update_pipeline
 from tests.known_bugs.split_models import Sequence
-from tests.known_bugs.test_split_models import BATCHES, create_job
+from tests.known_bugs.test_split_models import BATCHES, UNEVEN_BATCHES, create_job
 
 
 class Base(Sequence):
@@ -328,3 +328,96 @@ class LossHistory(Base):
 @pytest.mark.parametrize("kind", ["built", "lazy"])
 def test_list_in_a_dict_becomes_write_only(tmp_path, kind):
     assert_restarts_keep_the_bits(create_job(LossHistory, kind=kind), BATCHES, tmp_path)
+
+
+class AdamStateReader(Base):
+    def create_optimizer(self, module):
+        optimizer = torch.optim.AdamW(parameters := list(module.parameters()), lr=0.01)
+
+        def get_sign():
+            return -1 if optimizer.state.get(parameters[0], {}).get("step", 0) >= 4 else 1
+
+        if self.kind == "hook":
+            for parameter in parameters:
+                parameter.register_hook(lambda gradient: gradient * get_sign())
+        elif self.kind == "loss":
+            self.get_sign = get_sign
+        else:
+            self.optimizer = optimizer
+        return optimizer
+
+    def compute_loss(self, output, batch):
+        return super().compute_loss(output, batch) * (self.get_sign() if self.kind == "loss" else 1)
+
+
+@pytest.mark.parametrize("kind", ["hook", "loss", "unread"])
+def test_passes_can_read_the_state_of_adam(tmp_path, kind):
+    assert_equals_unsplit(
+        pipeline := start_pipeline(create_job(AdamStateReader, kind=kind)), BATCHES, tmp_path
+    )
+    assert pipeline.executors[1].built.state.has_fixed_layout == (kind == "unread")
+
+
+class RateFromLoss(Base):
+    def build_unsplit(self):
+        return nn.Sequential(Dense().requires_grad_(self.kind != "frozen"), Dense())
+
+    def create_optimizer(self, module):
+        groups = [{"params": layer.parameters(), "name": name} for name, layer in module.named_children()]
+        self.optimizer = torch.optim.SGD(groups if "named" in self.kind else module.parameters(), lr=0.1)
+        return self.optimizer
+
+    def compute_loss(self, output, batch):
+        for group in self.optimizer.param_groups:
+            if self.kind != "named_head" or group["name"] == "1":
+                group["lr"] = 0.01 if batch["features"].max() > 5 else 0.1
+        return super().compute_loss(output, batch)
+
+
+def test_rate_that_the_loss_sets_halts_but_replays():
+    pipeline = start_pipeline(create_job(RateFromLoss))
+    pipeline.run_step(BATCHES[0])
+    with pytest.raises(InvalidInputError, match="compute_loss changes 'lr'"):
+        pipeline.run_step(BATCHES[1])
+    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
+        executor.is_replaying = True
+    replaying.run_step(BATCHES[1])
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "frozen",
+        "named_head",
+        pytest.param(
+            "named",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like named_head"),
+        ),
+    ],
+)
+def test_rate_that_the_loss_sets_trains(tmp_path, kind):
+    with contextlib.suppress(InvalidInputError) if kind == "named" else contextlib.nullcontext():
+        assert_equals_unsplit(start_pipeline(create_job(RateFromLoss, kind=kind)), BATCHES, tmp_path)
+
+
+class SqueezingLayer(Dense):
+    def forward(self, values):
+        return super().forward(values).squeeze().softmax(1).view_as(values)
+
+
+class Squeezing(Base):
+    def build_unsplit(self):
+        return nn.Sequential(SqueezingLayer(), Dense())
+
+
+def test_model_whose_result_differs_for_one_row_gets_larger_microbatches(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(Squeezing, 4)), UNEVEN_BATCHES, tmp_path)
+
+
+class NoisyNormalization(Base):
+    def build_unsplit(self):
+        return nn.Sequential(Dense(), nn.Dropout(), nn.BatchNorm1d(LENGTH), Dense())
+
+
+def test_dropout_and_normalization_keep_microbatches_of_one_row():
+    assert not build_manifest(create_job(NoisyNormalization, 4)).min_microbatch_rows

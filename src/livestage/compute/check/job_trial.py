@@ -7,12 +7,21 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import torch
 from torch import nn
+from torch.utils._pytree import tree_leaves
 
 from livestage.compute.check.acceptance import check_training
 from livestage.compute.check.registry import TensorRegistry
 from livestage.compute.check.side_channels import SideChannels
-from livestage.compute.check.splitting import find_microbatch_effect, find_shard_effect
+from livestage.compute.check.splitting import (
+    RELATIVE_TOLERANCE,
+    ConstantDraws,
+    find_microbatch_effect,
+    find_shard_effect,
+    is_different,
+    iterate_variants,
+)
 from livestage.compute.check.trial import (
     ExampleStep,
     complete_gradients,
@@ -21,6 +30,7 @@ from livestage.compute.check.trial import (
     report_model_errors,
     run_forward_passes,
     run_stage_passes,
+    suppress_model_errors,
 )
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.guards.global_variables import GlobalVariables, list_user_classes
@@ -82,6 +92,8 @@ class JobTrial:
         self._small_payloads: list[Buffer] = (
             [b""] * 2 if has_large_microbatches and not is_built_in_forecaster(self.model) else []
         )
+        row = list(iterate_variants(self._example))[-2].resize(1, 1)
+        self._equal_example, self._equal_payloads = row.resize(3, 2), list(self._small_payloads)
         self.fails_on_one_row = False
         self._may_depend_on_split = False
         self._may_depend_on_shards = False
@@ -128,6 +140,7 @@ class JobTrial:
             image = executor.capture()
             self._run_whole_batch(executor)
             self._run_small_batch(executor)
+            self._compare_single_row(executor)
             try:
                 loss = self._run_step(executor)
             finally:
@@ -205,6 +218,40 @@ class JobTrial:
             self.fails_on_one_row = True
         finally:
             executor.abort_step()
+
+    def _compare_single_row(self, executor: TorchStageExecutor) -> None:
+        """A row must give the same output alone and beside its copy. `squeeze()` can prevent that."""
+        inputs, self._equal_payloads = self._equal_payloads, []
+        outputs: list[list[torch.Tensor]] = []
+        if not inputs or self.fails_on_one_row:
+            return
+
+        def record_output(*call: Any) -> None:
+            if executor.built.is_last:
+                outputs.append(
+                    [leaf.detach().clone() for leaf in tree_leaves(call[-1]) if torch.is_tensor(leaf)]
+                )
+
+        with (
+            executor.module.register_forward_hook(record_output),
+            suppress_model_errors(),
+            suppress_output(),
+            warnings.catch_warnings(action="ignore"),
+        ):
+            executor.begin_step(self._equal_example.spec, self._equal_example.batch)
+            executor.passes.has_microbatch_seeds = False
+            with ConstantDraws():  # type: ignore[no-untyped-call]
+                self._equal_payloads = [executor.forward(*item) for item in enumerate(inputs)]
+            for pair, single in zip(*outputs, strict=False):
+                if (
+                    pair.shape[:1] == (2,)
+                    and pair.numel() == 2 * single.numel()
+                    and not is_different(pair[0], pair[1])
+                ):
+                    self.fails_on_one_row |= is_different(
+                        single.reshape_as(pair[0]), pair[0], RELATIVE_TOLERANCE
+                    )
+        executor.abort_step()
 
     def _run_step(self, executor: TorchStageExecutor) -> float:
         """Return the loss."""

@@ -33,7 +33,7 @@ _CONSTANT_DRAWS = {"bernoulli": 1.0} | dict.fromkeys(
 )
 
 
-class _ConstantDraws(TorchDispatchMode):  # type: ignore[no-untyped-call]
+class ConstantDraws(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """Dropout masks and noise depend on the split, but their distribution does not."""
 
     def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -121,7 +121,7 @@ def _compute_inputs(config: JobConfig, examples: Sequence[ExampleStep]) -> list[
     inputs: list[list[list[Buffer]]] = [[[b""] * example.spec.microbatch_count for example in examples]]
     for stage in range(config.stage_count - 1):
         executor = _create_executor(config, stage)
-        with _ConstantDraws():  # type: ignore[no-untyped-call]
+        with ConstantDraws():  # type: ignore[no-untyped-call]
             inputs.append(
                 [run_forward_passes(executor, *pair) for pair in zip(examples, inputs[-1], strict=True)]
             )
@@ -192,7 +192,7 @@ def _create_executor(config: JobConfig, stage: int) -> TorchStageExecutor:
 def _run_stage(
     executor: TorchStageExecutor, example: ExampleStep, inputs: Sequence[Buffer], gradients: Sequence[Buffer]
 ) -> _StageOutcome:
-    with _ConstantDraws():  # type: ignore[no-untyped-call]
+    with ConstantDraws():  # type: ignore[no-untyped-call]
         run = run_stage_passes(executor, example, inputs, gradients)
         complete_gradients(executor, run)
     state = executor.built.state

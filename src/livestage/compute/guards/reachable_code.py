@@ -1,7 +1,7 @@
 """Lists the user's code that a function may call, as far as its names, closure and receiver show."""
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from types import CodeType, FunctionType, MethodType, ModuleType
 
 from torch import nn
@@ -9,7 +9,8 @@ from torch import nn
 from livestage.compute.state.object_graph import CellNode, get_user_package
 
 
-def list_reachable_code(root: object) -> list[CodeType]:
+def list_reachable_code(root: object, packages: Container[str] | None = None) -> list[CodeType]:
+    """With `packages`, only their functions are entered."""
     functions: dict[FunctionType, list[CodeType]] = {}
     pending: list[tuple[object, list[object]]] = [(root, [])]
     while pending:
@@ -24,7 +25,9 @@ def list_reachable_code(root: object) -> list[CodeType]:
             pending.append((value.fget, owners))
         elif isinstance(value, FunctionType):
             if value not in functions:
-                functions[value] = _list_nested_code(value.__code__) if get_user_package(value) else []
+                package = get_user_package(value)
+                is_entered = package is not None and (packages is None or package in packages)
+                functions[value] = _list_nested_code(value.__code__) if is_entered else []
                 pending += _list_references(value, functions[value], owners)
         elif callable(value) and get_user_package(type(value)):
             pending.append((type(value).__call__, [value]))

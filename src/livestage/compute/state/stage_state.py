@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.guards.global_variables import GlobalVariables
+from livestage.compute.guards.optimizer_access import can_passes_read_state
 from livestage.compute.model import PipelineModel
 from livestage.compute.partition.tied_parameters import find_tied_parameters, hide_received_parameters
 from livestage.compute.state.adam import (
@@ -166,6 +167,10 @@ class StageState:
             and is_blockwise_adam(optimizer)
             and self._is_plain_step()
             and not (config.has_compute_fixes and can_schedule_see_update(self.optimizer.scheduler))
+            and not (
+                config.has_compute_fixes
+                and can_passes_read_state(optimizer, model, module, self.global_variables)
+            )
         ):
             groups = [
                 {

@@ -19,7 +19,8 @@ from torch.utils._pytree import tree_leaves
 
 from livestage.compute.guards.generators import seed_generators
 from livestage.compute.guards.global_flags import Flags, use_flags
-from livestage.compute.guards.host_inputs import HostInputs
+from livestage.compute.guards.host_inputs import HostInputs, RecordedInputs
+from livestage.compute.guards.optimizer_access import refuse_group_changes
 from livestage.compute.guards.parameter_writes import ParameterWrites
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.guards.stale_attributes import StaleAttributes, list_shared_input_attributes
@@ -162,6 +163,12 @@ class StepPasses:
             spec.loss_mode is not LossMode.MICROBATCH_MEAN and get_release(spec) is not Release.AC6E081
         )
         self._has_fixes = stage.config.has_compute_fixes
+        self._is_checked = (
+            self._has_fixes
+            and isinstance(host_inputs, RecordedInputs)
+            and spec.loss_mode is LossMode.WHOLE_BATCH
+        )
+        """False in a replay."""
         self._is_built_in = is_built_in_forecaster(stage.model)
         variables = stage.state.global_variables
         is_logged = variables.logged_values.contains_closure_variable
@@ -366,9 +373,15 @@ class StepPasses:
         size = sum(leaf.numel() * leaf.element_size() for leaf in leaves)
         return bool(size * len(get_shard_microbatches(self.spec, 0)) > MAX_RETAINED_OUTPUT_BYTES)
 
+    def _call_loss(self, output: Any, batch: dict[str, torch.Tensor]) -> torch.Tensor:
+        inputs = (leaf for item in self._microbatches.values() for leaf in item.inputs if leaf is not None)
+        is_checked = self._is_checked and any(leaf.requires_grad for leaf in inputs)
+        with refuse_group_changes(self._stage.state.optimizer.groups if is_checked else ()):
+            return compute_scalar_loss(self._stage.model, output, batch)
+
     def _add_weighted_loss(self, microbatch: _Microbatch, weight: float) -> None:
         if weight != 0:  # The mean over no elements is NaN.
-            loss = compute_scalar_loss(self._stage.model, microbatch.output, microbatch.rows)
+            loss = self._call_loss(microbatch.output, microbatch.rows)
             self.loss += loss.item() * weight
             microbatch.roots = [loss * weight]
         elif self._has_fixes:
@@ -416,7 +429,7 @@ class StepPasses:
         if self.spec.loss_mode is LossMode.WHOLE_BATCH:  # The other mode may need the outputs again.
             for microbatch, own_leaves in zip(microbatches, leaves, strict=True):
                 microbatch.output = list(map(free_joined_output, tree_leaves(microbatch.output), own_leaves))
-        loss = compute_scalar_loss(self._stage.model, output, batch)
+        loss = self._call_loss(output, batch)
         del output  # The backward pass of a cross-entropy does not need the logits.
         if self.spec.loss_mode is LossMode.WHOLE_BATCH_IF_JOINABLE and all(map(may_be_time_major, leaves)):
             self._check_row_order(loss, leaves)

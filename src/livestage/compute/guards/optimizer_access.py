@@ -1,0 +1,64 @@
+"""Finds model code that uses the optimizer outside its step."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from types import FunctionType, MethodType
+from typing import Any
+
+import torch
+from torch import nn
+
+from livestage.compute.guards.global_variables import GlobalVariables
+from livestage.compute.guards.reachable_code import list_reachable_code
+from livestage.compute.model import PipelineModel
+from livestage.compute.state.object_graph import ObjectGraph
+from livestage.protocol.errors import InvalidInputError
+
+_STATE_NAMES = frozenset({"state", "state_dict"})
+
+
+def can_passes_read_state(
+    optimizer: torch.optim.Optimizer, model: PipelineModel, module: nn.Module, variables: GlobalVariables
+) -> bool:
+    """The native Adam keeps its moments out of `optimizer.state`."""
+    hooks = [
+        hook
+        for parameter in module.parameters()
+        for items in (parameter._backward_hooks, parameter._post_accumulate_grad_hooks)
+        for hook in (items or {}).values()
+    ]
+    roots = {"model": model, "stage": module, "hooks": hooks}
+    objects = ObjectGraph(roots, variables.packages, [optimizer, *module.buffers()]).objects.values()
+    reachable_ids = set(map(id, (*objects, *variables.objects.values())))
+    if id(optimizer) not in reachable_ids:
+        return id(optimizer.state) in reachable_ids
+    functions = [
+        *(model.get_inputs, model.compute_loss, *hooks),
+        *(item for item in objects if isinstance(item, FunctionType | MethodType)),
+        *(
+            getattr(item, "forward", None)
+            for item in {type(item): item for item in objects if isinstance(item, nn.Module)}.values()
+        ),
+    ]
+    packages = variables.packages - {"transformers"}  # Its layers use no optimizer.
+    return any(
+        not _STATE_NAMES.isdisjoint(code.co_names)
+        for item in functions
+        for code in list_reachable_code(item, packages)
+    )
+
+
+@contextlib.contextmanager
+def refuse_group_changes(groups: Sequence[dict[str, Any]]) -> Iterator[None]:
+    """Refuse a change of all `groups`, unless a string in one of them may select only this stage's."""
+    previous = list(map(dict, groups))
+    yield
+    for key in previous[0] if previous else ():
+        if all(
+            isinstance(value := group.get(key), int | float) and key in old and value != old[key]
+            for group, old in zip(groups, previous, strict=False)
+        ) and not any(isinstance(value, str) for group in groups for value in group.values()):
+            raise InvalidInputError(
+                f"compute_loss changes {key!r} of the groups, but each stage has its own optimizer; "
+                "scale the loss instead, or use a scheduler"
+            )
