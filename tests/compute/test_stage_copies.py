@@ -14,6 +14,7 @@ from torch import nn
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import BatchRecord
+from livestage.protocol.releases import Release, select_release
 from livestage.protocol.schedule import plan_step
 from tests.compute.components import WIDTH, Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
@@ -393,10 +394,7 @@ class RareNumberRead(models.Pair):
     [
         "RareHook",
         "RareNumberRead",
-        pytest.param(
-            "RareNodeHook",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no mode sees the hook"),
-        ),
+        "RareNodeHook",
     ],
 )
 def test_rare_branch_trains_as_unsplit_or_is_refused(tmp_path, module_class):
@@ -517,7 +515,7 @@ class RareScalingHook(models.Pair):
 @pytest.mark.parametrize("is_shared", [False, True])
 @pytest.mark.parametrize("kind", ["tensor", "register_prehook", "register_hook"])
 def test_late_hook_halts_only_if_it_changes_the_gradient(request, tmp_path, kind, is_shared, factor):
-    if factor != 1 and (kind, is_shared) != ("tensor", True):
+    if factor != 1 and not is_shared:
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="unobserved hook"))
     job = create_job(Model, module_class="RareScalingHook", kind=kind, is_shared=is_shared, factor=factor)
     pipeline = start_pipeline(job)
@@ -525,6 +523,13 @@ def test_late_hook_halts_only_if_it_changes_the_gradient(request, tmp_path, kind
         contextlib.nullcontext() if factor == 1 else pytest.raises(InvalidInputError, match="a hook changes")
     ):
         assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+
+
+def test_recorded_step_with_a_node_hook_is_not_refused(monkeypatch):
+    pipeline = start_pipeline(create_job(Model, module_class="RareNodeHook"))
+    spec = select_release(pipeline.create_spec(BATCHES[1]), Release.CURRENT, is_recorded=True)
+    monkeypatch.setattr(pipeline, "create_spec", lambda batch: spec)
+    assert pipeline.run_step(BATCHES[1]).loss > 0
 
 
 class ClipBeforeMean(models.Pair):

@@ -12,6 +12,7 @@ from torch import nn
 
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
+from livestage.testbed.cluster import LocalCluster
 from tests.compute.components import LENGTH, Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
@@ -398,6 +399,13 @@ def test_rate_that_the_loss_sets_halts_but_replays():
 def test_rate_that_the_loss_sets_trains(tmp_path, kind):
     with contextlib.suppress(InvalidInputError) if kind == "named" else contextlib.nullcontext():
         assert_equals_unsplit(start_pipeline(create_job(RateFromLoss, kind=kind)), BATCHES, tmp_path)
+
+
+@pytest.mark.cluster
+def test_rate_that_the_loss_sets_halts_a_running_job(tmp_path):
+    with LocalCluster(tmp_path / "cluster", create_job(RateFromLoss), 4) as cluster:
+        cluster.client.submit_batch(BATCHES[1], "feed", 1)
+        assert "compute_loss changes" in str(cluster.wait_for_status(lambda status: status.halt).halt)
 
 
 class SqueezingLayer(Dense):

@@ -328,9 +328,8 @@ class TorchStageExecutor:
         self.built.gradients.mode.is_exact = spec.loss_mode is not LossMode.MICROBATCH_MEAN
         self._passes = StepPasses(self.built, spec, shard, batch, self._host_inputs)
         if (
-            reads_host
+            self._passes.is_checked
             and shard is not None
-            and spec.loss_mode is LossMode.WHOLE_BATCH
             and self._host_attributes is None
             and self.built.shared_input_attributes
         ):

@@ -19,6 +19,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvariantError
 from livestage.protocol.executors import ExecutorExitError, ModelError, TemplateRefusalError
 from livestage.protocol.records import Reduction, StepSpec
+from livestage.protocol.releases import RecordedSpec
 from livestage.protocol.state import StateImage
 from livestage.storage.memory import create_memory_file, get_address
 from livestage.storage.shared_memory import SharedMemory
@@ -70,7 +71,10 @@ class ProcessExecutor:
         return self._get_process().get_image()
 
     def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
-        self._get_process().call_method("begin_step", batch, spec=spec)
+        # An earlier release ignores `index` in this call.
+        self._get_process().call_method(
+            "begin_step", batch, spec=spec, index=int(isinstance(spec, RecordedSpec))
+        )
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
         return self._get_process().call_method("forward", activation, index=index)[1]

@@ -27,7 +27,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError
 from livestage.protocol.executors import TemplateRefusalError
 from livestage.protocol.job import JobManifest
-from livestage.protocol.releases import is_of_first_release
+from livestage.protocol.releases import is_of_first_release, select_release
 from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.storage.memory import retain_freed_memory
 from livestage.storage.shared_memory import SharedMemory
@@ -134,7 +134,12 @@ class _StageServer:
                 self._executor.initialize()
                 return self._share_current_image(request.request_id)
             case "begin_step" if request.spec is not None:
-                self._executor.begin_step(request.spec, envelope.payload)
+                spec = (
+                    select_release(request.spec, request.spec.release, True)
+                    if request.index
+                    else request.spec
+                )
+                self._executor.begin_step(spec, envelope.payload)
             case "begin_shard":
                 self._executor.begin_shard(request.index, envelope.payload)
             case "load" if request.image is not None:

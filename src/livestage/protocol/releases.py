@@ -31,7 +31,13 @@ class ReleaseSpec(StepSpec, frozen=True, array_like=True):
     release: Release = Release.CURRENT
 
 
-def select_release(spec: StepSpec, release: Release) -> StepSpec:
+class RecordedSpec(ReleaseSpec, frozen=True, array_like=True):
+    """Of a step that a holder has completed, possibly under code with fewer checks of the model."""
+
+
+def select_release(spec: StepSpec, release: Release, is_recorded: bool = False) -> StepSpec:
+    if is_recorded:
+        return msgspec.structs.replace(RecordedSpec(**msgspec.structs.asdict(spec)), release=release)
     return (
         spec if release is Release.CURRENT else ReleaseSpec(**msgspec.structs.asdict(spec), release=release)
     )

@@ -40,6 +40,12 @@ class StepRun:
         release: Release,
     ) -> None:
         """`record` has what has arrived of its content, and receives the rest. `inputs` is by stream."""
+        # The total `Reduction` exists only after some holder of each stage has run its passes.
+        spec = select_release(
+            record.spec,
+            release,
+            len(record.forward) > record.spec.microbatch_count and not record.spec.is_sharded,
+        )
         self.phase = RunPhase.COMPUTING
         self.spec = record.spec
         self.step = record.spec.step
@@ -69,9 +75,7 @@ class StepRun:
             self._add_input(
                 MAIN_STREAM, Direction.BACKWARD, len(self._main.microbatches), Reduction().encode()
             )
-        context.outbox.start_task(
-            BeginStep(select_release(self.spec, release), b"" if self.spec.rollback else record.batch)
-        )
+        context.outbox.start_task(BeginStep(spec, b"" if self.spec.rollback else record.batch))
 
     @property
     def has_all_inputs(self) -> bool:

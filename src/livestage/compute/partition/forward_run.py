@@ -35,11 +35,13 @@ from livestage.compute.partition.partial_gradients import (
     Edge,
     find_dependencies,
     get_gradient_edges,
+    observe_node_hooks,
     register_observing_hook,
 )
 from livestage.compute.partition.results import ResultTable, TensorRecord
 from livestage.protocol.errors import InvalidInputError
 
+_GET_GRAD_FN = vars(torch._C.TensorBase)["grad_fn"].__get__
 _DEFERRED_WRITE = ["deferred"]
 """The result of a call that the stage with its first argument runs."""
 
@@ -75,6 +77,7 @@ class RunRules(NamedTuple):
     """`GlobalVariables.cache_code`."""
     is_logged: Callable[[CodeType, str], bool] = lambda code, name: False
     """`LoggedValues.contains_closure_variable`."""
+    observes_node_hooks: bool = False
 
 
 run_rules: ContextVar[RunRules] = ContextVar("run_rules", default=RunRules())  # noqa: B039
@@ -106,6 +109,8 @@ class ForwardRun(TorchFunctionMode):
         """The operators' first arguments that no call returned, with their earlier version counters."""
         self._contexts = contextlib.ExitStack()
         self._received_edges: dict[int, Edge] = {}
+        self._read_nodes: dict[Any, list[Edge]] = {}
+        """Each `grad_fn` that `forward` has read from a tensor with derived edges, and those edges."""
         if is_first:
             self._table = ResultTable([], [])
             self._header = _Header(random.getrandbits(62), self._table.encode_value(inputs), [], [])
@@ -134,6 +139,8 @@ class ForwardRun(TorchFunctionMode):
                 return end.args
             finally:
                 _active_run.reset(token)
+                for node, edges in self._read_nodes.items():
+                    observe_node_hooks(edges, node)
             if self._call_count < len(self._header.calls):
                 raise _create_divergence_error("nothing more", self._header.calls[self._call_count])
             return output if self._is_last else self._collect_outputs()
@@ -204,6 +211,10 @@ class ForwardRun(TorchFunctionMode):
                 return self._read_result(name, function, arguments)
             if function is torch.Tensor.register_hook and (edges := self._list_derived_edges(arguments[0])):
                 function = functools.partial(register_observing_hook, edges)
+            elif self._rules.observes_node_hooks and function == _GET_GRAD_FN:
+                edges = self._list_derived_edges(arguments[0])
+                if edges and arguments[0].grad_fn is not None:
+                    self._read_nodes[arguments[0].grad_fn] = edges
             if self._is_last:
                 return function(*arguments, **options)
             return (self._record_layer if is_layer else self._record_operator)(

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import torch
+from torch.utils._pytree import tree_leaves
 
 from livestage.protocol.errors import InvalidInputError
 
@@ -54,7 +55,21 @@ def find_dependencies(
 def register_observing_hook(
     derived_edges: Iterable[Edge], tensor: torch.Tensor, hook: Callable[..., Any]
 ) -> Any:
-    """Like `Tensor.register_hook`, but the backward pass fails if `hook` changes a partial gradient.
+    """Like `Tensor.register_hook`, with `_observe_hook`."""
+    return tensor.register_hook(_observe_hook(derived_edges, hook))  # type: ignore[no-untyped-call]
+
+
+def observe_node_hooks(derived_edges: list[Edge], node: Any) -> None:
+    """Replace the hooks of `node`, which is a `grad_fn`. No mode sees their registration."""
+    for register_hook in (node.register_prehook, node.register_hook):
+        with register_hook(lambda *arguments: None) as handle:
+            hooks = handle.hooks_dict_ref()
+        for key, hook in hooks.items():
+            hooks[key] = _observe_hook(derived_edges, hook)
+
+
+def _observe_hook(derived_edges: Iterable[Edge], hook: Callable[..., Any]) -> Callable[..., Any]:
+    """Wrap `hook`, so that the backward pass fails if it changes a partial gradient.
 
     The gradient is partial if one of `derived_edges` gets a nonzero gradient, before or after `hook` runs.
     """
@@ -73,17 +88,22 @@ def register_observing_hook(
             is_partial |= bool(gradient.to_dense().any())
             check_gradient()
 
-    def call_hook(gradient: torch.Tensor | None) -> Any:
+    def call_hook(gradients: Any, *arguments: Any) -> Any:
         nonlocal is_changed
-        if gradient is None:
-            return hook(gradient)
-        previous = gradient.detach().to_dense().clone()
-        result = hook(gradient)
-        actual = (gradient if result is None else result).to_dense()
-        is_changed |= not torch.allclose(actual, previous, rtol=0, atol=0, equal_nan=True)
+        previous = [item.clone() for item in _list_dense_tensors(gradients)]
+        result = hook(gradients, *arguments)
+        actual = _list_dense_tensors(gradients if result is None else result)
+        is_changed |= len(actual) < len(previous) or not all(
+            torch.allclose(*pair, rtol=0, atol=0, equal_nan=True)
+            for pair in zip(actual, previous, strict=False)
+        )
         check_gradient()
         return result
 
     for node, output_index in derived_edges:
         node.register_prehook(functools.partial(observe_gradients, output_index))
-    return tensor.register_hook(call_hook)  # type: ignore[no-untyped-call]
+    return call_hook
+
+
+def _list_dense_tensors(gradients: Any) -> list[torch.Tensor]:
+    return [item.detach().to_dense() for item in tree_leaves(gradients) if isinstance(item, torch.Tensor)]

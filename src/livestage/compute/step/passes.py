@@ -60,7 +60,7 @@ from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import CorruptDataError, InvariantError
 from livestage.protocol.job import JobConfig
 from livestage.protocol.records import LossMode, StepSpec
-from livestage.protocol.releases import Release, get_release
+from livestage.protocol.releases import RecordedSpec, Release, get_release
 from livestage.protocol.schedule import StagePass, get_microbatch_rows, get_pass, get_shard_microbatches
 
 MODEL_CODE_LOCK = threading.RLock()
@@ -163,16 +163,17 @@ class StepPasses:
             spec.loss_mode is not LossMode.MICROBATCH_MEAN and get_release(spec) is not Release.AC6E081
         )
         self._has_fixes = stage.config.has_compute_fixes
-        self._is_checked = (
+        self.is_checked = (
             self._has_fixes
+            and not isinstance(spec, RecordedSpec)
             and isinstance(host_inputs, RecordedInputs)
             and spec.loss_mode is LossMode.WHOLE_BATCH
         )
-        """False in a replay."""
+        """False for a completed step, which a later version's check must not refuse."""
         self._is_built_in = is_built_in_forecaster(stage.model)
         variables = stage.state.global_variables
         is_logged = variables.logged_values.contains_closure_variable
-        self._rules = RunRules(self._has_fixes, False, variables.cache_code, is_logged)
+        self._rules = RunRules(self._has_fixes, False, variables.cache_code, is_logged, self.is_checked)
         self._writers: dict[str, int] = {}
         """The other stages' `PayloadLayout.changed`."""
         self._pass_count = 0
@@ -375,7 +376,7 @@ class StepPasses:
 
     def _call_loss(self, output: Any, batch: dict[str, torch.Tensor]) -> torch.Tensor:
         inputs = (leaf for item in self._microbatches.values() for leaf in item.inputs if leaf is not None)
-        is_checked = self._is_checked and any(leaf.requires_grad for leaf in inputs)
+        is_checked = self.is_checked and any(leaf.requires_grad for leaf in inputs)
         with refuse_group_changes(self._stage.state.optimizer.groups if is_checked else ()):
             return compute_scalar_loss(self._stage.model, output, batch)
 
