@@ -42,7 +42,7 @@ def test_random_model_is_compared_and_accepted(model):
     ("job", "message"),
     [
         (create_job(module_class="Memory"), "step 2.*the loss.*attribute"),
-        (create_job(module_class="NodeHook"), "step 1.*gradient of 'first.linear.weight'.*hook"),
+        (create_job(module_class="NodeHook"), "stage 1: a hook changes the gradient"),
         (create_job(module_class="WholeGradientClamp"), "step 1.*gradient of 'first.linear.weight'.*hook"),
         (create_job(models.GlobalNorm), "step 1.*new value of 'first.linear.weight'.*optimizer"),
     ],
