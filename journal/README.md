@@ -465,6 +465,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Saturated holders starve their stage's copies (open)](bugs/saturated-holders-starve-copies.md)
 - [Shards discarded an attribute that the update assigned](bugs/shards-discard-updated-attribute.md)
 - [Shards dropped a counter's increments](bugs/shards-drop-buffer-updates.md)
+- [`squeeze()` changed the result in microbatches of one row](bugs/one-row-changes-result.md)
+- [The loss set the rate of the last stage only](bugs/loss-sets-rate-of-last-stage.md)
+- [The native Adam hid its state from hooks and the loss](bugs/adam-hides-state-from-passes.md)
 - [A counter in an `argparse.Namespace` was not restored](bugs/namespace-counter-not-restored.md)
 - [The loss read a number that only stage 0 had assigned](bugs/input-number-read-stale.md)
 - [A history list in a dict halted the job](bugs/list-in-dict-halts-job.md)
