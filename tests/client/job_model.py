@@ -230,7 +230,9 @@ class JobModel:
 
     def get_status(self):
         self.commit_queue()
-        coordinators = [SimpleNamespace(name=path, is_live=True) for path in self.index_directories]
+        coordinators = [
+            SimpleNamespace(name=path, is_live=True, is_writable=True) for path in self.index_directories
+        ]
         return SimpleNamespace(
             head=self.head, tail=self.head, retrain_batch_count=0, coordinators=coordinators, leader=None
         )

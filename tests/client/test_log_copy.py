@@ -39,7 +39,9 @@ class TrimmingClient:
 
     def get_status(self):
         return SimpleNamespace(
-            head=STEP_COUNT, leader="core", coordinators=[SimpleNamespace(name="core", is_live=True)]
+            head=STEP_COUNT,
+            leader="core",
+            coordinators=[SimpleNamespace(name="core", is_live=True, is_writable=True)],
         )
 
     def get_log_info(self):

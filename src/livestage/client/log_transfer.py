@@ -139,10 +139,10 @@ def _write_copy(
 
 
 def list_live_coordinators(client: ApiClient) -> list[str]:
-    """The leader is first."""
+    """The leader is first, except that those whose disks may hang are last."""
     status = client.get_status()
-    names = [item.name for item in status.coordinators if item.is_live]
-    return sorted(names, key=lambda name: name != status.leader)
+    items = sorted(status.coordinators, key=lambda item: (not item.is_writable, item.name != status.leader))
+    return [item.name for item in items if item.is_live]
 
 
 def _try_coordinators(names: Sequence[str | None], download: Callable[[str | None], T]) -> T:
@@ -175,9 +175,10 @@ def _compare_manifests(client: ApiClient, manifest: JobManifest) -> None:
 
 def _compare_initial_snapshots(client: ApiClient, manifest: JobManifest, checksum: bytes, path: Path) -> None:
     for name in list_live_coordinators(client):
-        if download_coordinator_initial_snapshot(client, manifest, path, name) != checksum:
-            raise CorruptDataError(f"the {INITIAL_SNAPSHOT_FILE} of {name} differs from the leader's")
-        path.unlink()
+        with contextlib.suppress(UnavailableError):
+            if download_coordinator_initial_snapshot(client, manifest, path, name) != checksum:
+                raise CorruptDataError(f"the {INITIAL_SNAPSHOT_FILE} of {name} differs from the leader's")
+        path.unlink(missing_ok=True)
 
 
 def append_entries(

@@ -35,9 +35,13 @@ def list_usable_snapshots(status: ClusterStatus, log: LogInfo, last_step: int) -
         locations |= {SnapshotLocation(step, item.name) for step in item.storage.snapshot_steps}
         locations.add(SnapshotLocation(item.base_step or log.base_step or 0, item.name, is_base=True))
     rollbacks = [(version, step) for version, step in status.rollbacks if step <= last_step]
+    # Reads of a disk that is not writable may hang.
+    writable = {item.name for item in status.coordinators if item.is_writable}
     return [
         location
-        for location in sorted(locations, reverse=True)
+        for location in sorted(
+            locations, key=lambda item: (item.step, item.coordinator in writable, item), reverse=True
+        )
         if log.first_step <= location.step <= last_step
         and find_discarding_rollback(location.step, rollbacks) is None
     ]

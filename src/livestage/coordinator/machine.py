@@ -161,6 +161,16 @@ class Coordinator:
         return 0 if self.node is None else self.node.log.head
 
     def get_first_log_step(self) -> int:
+        """Return the step from which `read_commits` and `read_entries` serve the log."""
+        leader = None if self.node is None else self.node.leader
+        return self.get_first_local_log_step() if leader is None else leader.log_reader.get_first_step()
+
+    def get_peer_base_step(self) -> int | None:
+        """As the leader, return the step of the peers' newest base snapshot."""
+        leader = None if self.node is None else self.node.leader
+        return None if leader is None else leader.log_reader.get_peer_base_step()
+
+    def get_first_local_log_step(self) -> int:
         """Return the first step that trimming has left in this coordinator's log."""
         return 1 if self.node is None else self.node.log.first_step
 

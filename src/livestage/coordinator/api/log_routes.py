@@ -84,7 +84,7 @@ class LogRoutes:
         writer = BatchIndexWriter(self._file_system)
         while True:
             await asyncio.sleep(TIMEOUTS.silence_s)
-            first_step, head = self._coordinator.get_first_log_step(), self._coordinator.get_head()
+            first_step, head = self._coordinator.get_first_local_log_step(), self._coordinator.get_head()
             for start in writer.list_pending_segments(first_step, head):
                 with contextlib.suppress(OSError, CorruptDataError):
                     if not await _run_file_operation(writer.index_segment, start):
@@ -102,9 +102,16 @@ class LogRoutes:
             return None
 
     async def _get_info(self, request: web.Request) -> web.Response:
-        first_step = self._coordinator.get_first_log_step()
-        base_step = await _run_file_operation(self._read_base_step)
-        return create_json_response(api.LogInfo(first_step, self._coordinator.get_head(), base_step))
+        coordinator, can_read_peers = self._coordinator, allows_peer_reads(request)
+        local_step = coordinator.get_first_local_log_step()
+        first_step = coordinator.get_first_log_step() if can_read_peers else local_step
+        base_step = coordinator.get_peer_base_step()
+        if first_step == local_step:
+            has_fallback = can_read_peers and (base_step is not None or first_step == 1)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(TIMEOUTS.silence_s if has_fallback else None):
+                    base_step = await _run_file_operation(self._read_base_step)
+        return create_json_response(api.LogInfo(first_step, coordinator.get_head(), base_step))
 
     async def _get_entries(self, request: web.Request) -> web.Response:
         query, coordinator = parse_query(request, _EntriesQuery), self._coordinator
@@ -148,7 +155,7 @@ class LogRoutes:
             finally:
                 await _run_file_operation(partial((self._directory / _UPLOAD_FILE).unlink, missing_ok=True))
         return create_json_response(
-            api.LogInfo(self._coordinator.get_first_log_step(), self._coordinator.get_head(), step)
+            api.LogInfo(self._coordinator.get_first_local_log_step(), self._coordinator.get_head(), step)
         )
 
     async def _receive_snapshot(self, request: web.Request) -> None:

@@ -84,6 +84,22 @@ class ReplicatedLogReader:
         self._repeat_failed_read()
         self._hedge_overdue_reads()
 
+    def get_first_step(self) -> int:
+        """Return the local log's first step, unless the peers have trimmed steps that it lacks."""
+        peers, log = self._peer_log.get_sources().values(), self._log
+        ranges = [(peer.status.last_log_step, peer.first_log_step) for peer in peers]
+        ranges = sorted([*ranges, (log.last_step, log.first_step)], reverse=True)
+        step = ranges[0][1]
+        for last_step, first_step in ranges:
+            if last_step + 1 >= step:
+                step = min(step, first_step)
+        return max(step, log.first_step)
+
+    def get_peer_base_step(self) -> int | None:
+        """Return the step of the newest base snapshot that a live peer has verified."""
+        steps = (peer.status.base_step for peer in self._peer_log.get_sources().values())
+        return max(steps, default=0) or None
+
     def read_records(
         self, first_step: int, last_step: int, callback: ResultCallback[list[CommitRecord]]
     ) -> None:
