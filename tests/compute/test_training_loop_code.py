@@ -308,7 +308,6 @@ def test_counter_in_an_argparse_namespace_is_part_of_the_state(tmp_path):
     assert_restarts_keep_the_bits(job, BATCHES, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no effect in the acceptance test")
 def test_counter_in_another_library_is_restored_or_refused(tmp_path):
     with contextlib.suppress(InvalidInputError):
         build_manifest(job := create_job(ForeignCounter))

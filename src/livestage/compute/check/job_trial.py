@@ -12,6 +12,8 @@ from torch import nn
 from torch.utils._pytree import tree_leaves
 
 from livestage.compute.check.acceptance import check_training
+from livestage.compute.check.foreign_counters import ForeignCounters
+from livestage.compute.check.large_gradients import check_large_gradients
 from livestage.compute.check.registry import TensorRegistry
 from livestage.compute.check.side_channels import SideChannels
 from livestage.compute.check.splitting import (
@@ -97,6 +99,7 @@ class JobTrial:
         self.fails_on_one_row = False
         self._may_depend_on_split = False
         self._may_depend_on_shards = False
+        self._has_backward_code = False
         self._side_channels = SideChannels()
         self._global_variables = GlobalVariables(self.model, nn.Module(), config.has_compute_fixes)
 
@@ -120,6 +123,8 @@ class JobTrial:
                 effect = find_microbatch_effect(self._config, self._example)
             if effect is not None:
                 raise UnsplittableError(f"{effect} depends on the microbatch count")
+        if self._has_backward_code:
+            check_large_gradients(self._config, self._example)
         if self._may_depend_on_shards and self._config.data_parallel_size > 1:
             with report_model_errors("the example batch with and without shards"):
                 effect = find_shard_effect(self._config, self._example)
@@ -138,6 +143,7 @@ class JobTrial:
             self._registry.add_stage(stage, executor.module)
             initial_digest = executor.initialize()
             image = executor.capture()
+            counters = ForeignCounters(executor)
             self._run_whole_batch(executor)
             self._run_small_batch(executor)
             self._compare_single_row(executor)
@@ -161,11 +167,12 @@ class JobTrial:
             StageManifest(initial_digest, executor.capture().descriptor.size, activation_bytes)
         )
         self._record_modules(executor)
+        counters.check_later_steps(self._example.apply_config(self._config), inputs)
         if stage == 0 and self._config.initial_snapshot is not None:
             with SnapshotReader(Path(self._config.initial_snapshot)) as reader:
                 self._stored_names = set(convert_checkpoint(executor.module, reader)[1])
         executor.built.state.attributes.graph.restore_initial()  # The next stage uses the same model object.
-        del image
+        del image, counters
         free_stage(executor)
         if replaced_paths:
             self._check_second_build(stage, inputs, (initial_digest, self._payloads, loss), replaced_paths)
@@ -265,6 +272,7 @@ class JobTrial:
             raise UnsplittableError(f"the forward or backward pass writes parameter {names[0]!r}")
         attributes = state.capture_attributes(self._example.spec)
         self._may_depend_on_split |= bool(guard.backward_calls or attributes.get_carried_values())
+        self._has_backward_code |= guard.has_backward_code
         # An array of zeros can hide that a buffer accumulates the rows.
         has_zero_array = not all(array.any() for array in decode_batch(self._example.batch).values())
         buffers = state.module_state.get_buffers() if has_zero_array else state.find_changed_buffers()

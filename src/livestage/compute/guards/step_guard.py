@@ -31,6 +31,8 @@ class StepGuard:
     """Runs model code as version 0.1 did, for the steps that it committed."""
 
     retains_graph = False
+    has_backward_code = False
+    """Whether an activation's hook or an autograd function of the model has received a gradient."""
 
     def __init__(self, state: StageState, flags: Flags) -> None:
         self._flags = flags
@@ -93,7 +95,7 @@ class ExactStepGuard(StepGuard):
         self._hooks = SuspendedHooks(self._names)
         self._has_gradients = False
         self._new_calls: list[BackwardCall] = []
-        self._recorder = BackwardRecorder(self._new_calls, gradients.copy_saved_gradient)
+        self._gradients = gradients
         self._model_values = state.attributes.describe_values(
             state.model_nodes if is_last and is_split else ()
         )
@@ -115,8 +117,13 @@ class ExactStepGuard(StepGuard):
 
     @contextlib.contextmanager
     def run_pass(self, seed: int) -> Iterator[None]:
-        with self.run_update(seed), self.writes.intercept(), record_backward_calls(self._recorder):
+        recorder = BackwardRecorder(self._new_calls, self._expose_gradient)
+        with self.run_update(seed), self.writes.intercept(), record_backward_calls(recorder):
             yield
+
+    def _expose_gradient(self, gradient: torch.Tensor) -> None:
+        self.has_backward_code = True
+        self._gradients.copy_saved_gradient(gradient)
 
     def find_loss_side_channel(self) -> str | None:
         values = self._state.attributes.describe_values(self._state.model_nodes)

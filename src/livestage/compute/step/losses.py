@@ -1,7 +1,9 @@
 """The loss of a whole batch, from the last stage's outputs for its microbatches."""
 
+import contextlib
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextvars import ContextVar
 from typing import Any
 
 import torch
@@ -13,6 +15,7 @@ from livestage.protocol.errors import InvalidInputError
 Tensors = list[torch.Tensor | None]
 MIN_FREED_BYTES = 8 << 20
 """A microbatch's tensor of this size, such as its logits, is freed once it is copied. It changes no bits."""
+_loss_scale: ContextVar[int | None] = ContextVar("loss_scale", default=None)
 
 
 class UnsplittableError(InvalidInputError):
@@ -26,12 +29,22 @@ class UnsplittableError(InvalidInputError):
         return f"{self.reason}, so the model needs microbatch_count = 1 and data_parallel_size = 1"
 
 
+@contextlib.contextmanager
+def scale_loss(factor: int) -> Iterator[None]:
+    """Multiply the results of `compute_scalar_loss` by `factor`. Only trials use it."""
+    token = _loss_scale.set(factor)
+    try:
+        yield
+    finally:
+        _loss_scale.reset(token)
+
+
 def compute_scalar_loss(model: PipelineModel, output: Any, batch: Mapping[str, torch.Tensor]) -> torch.Tensor:
     loss = model.compute_loss(output, batch)
     if not isinstance(loss, torch.Tensor) or loss.ndim != 0:
         found = f"shape {list(loss.shape)}" if isinstance(loss, torch.Tensor) else type(loss).__name__
         raise InvalidInputError(f"compute_loss returned {found}; expected a scalar tensor")
-    return loss
+    return loss if (factor := _loss_scale.get()) is None else loss * factor
 
 
 def declares_loss_weight(model: PipelineModel) -> bool:
