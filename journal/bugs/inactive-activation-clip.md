@@ -1,0 +1,13 @@
+# A clip of an activation's gradient norm applied to each microbatch
+
+- **Found by** the independent test of models.
+- **Showed as** weights with an error of 53% of the update, after one batch with large targets. No error was reported.
+- **Cause:** the comparison of microbatches with the whole batch used the example batch, whose gradient was below the limit.
+  No running step can detect it, since the whole norm can exceed the limit while no microbatch's does.
+- **Fix:** if a hook or an autograd function receives a gradient, the trial repeats that comparison with 2^12 and 2^24 times the loss.
+  A difference selects one microbatch. The gradients are the model's own, and no committed step is tested, unlike in an
+  [earlier attempt](test-gradient-halts-correct-jobs.md). A clamp of elements, a limit for each row and an assertion keep their microbatches.
+- **Open:** a hook on a `grad_fn`, or in a branch that the example batch misses. A model that also differs without
+  the scale, as with batch normalization, keeps its microbatches: otherwise a hook that only logs would remove them.
+- **Test:** `test_clip_that_only_a_later_batch_activates_trains_as_unsplit`.
+- **Cost:** two more comparisons in the trial of such a model. A norm limit that is never reached also costs the microbatches, and is refused with shards.
