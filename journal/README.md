@@ -413,6 +413,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Each export restarted a copy](bugs/export-restarts-copy.md)
 - [Each stage had another build's weights and constants](bugs/stages-draw-different-builds.md)
 - [A build that drew from the constructor's generator never trained](bugs/constructor-generator-never-trains.md)
+- [A clip of an activation's gradient norm applied to each microbatch](bugs/inactive-activation-clip.md)
+- [A counter in another library's object was accepted if its effect came late](bugs/foreign-counter-with-late-effect.md)
 - [Events omitted revocations](bugs/events-omitted-revocations.md)
 - [Every update advanced a resumed schedule](bugs/update-advances-resumed-schedule.md)
 - [Every update reset a rate that the optimizer decays](bugs/update-resets-rate-that-optimizer-decays.md)
