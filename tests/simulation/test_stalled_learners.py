@@ -9,6 +9,7 @@ from tests.simulation.node import Node
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
+from tests.simulation.test_planned_changes import are_released
 from tests.simulation.test_worker_outages import LONG_COPIES, TWO_SPARES, crash_holder, cut_links
 
 
@@ -192,3 +193,19 @@ def test_reclaimed_stage_with_unreachable_learners_takes_a_healthy_spare(unreach
         scheduler.run_for(2)
         cluster.start_node(healthy_spare)
         assert scheduler.run_until(lambda: healthy_spare in cluster.get_holders(1), 28)
+
+
+@pytest.mark.parametrize("has_healthy_spare", [True, False])
+def test_drain_does_not_count_on_a_spare_with_a_hung_disk(has_healthy_spare: bool) -> None:
+    settings = Settings(server_count=5 + has_healthy_spare, holders_per_stage=2)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        faulty_worker, leaver = cluster.get_holders(0)
+        faulty_worker.disk_slowdown = 1e6
+        simulation.scheduler.run_for(30)
+        wait_for_setup(simulation, lambda: faulty_worker in list_spares(simulation), "its replacement")
+        simulation.operator.drain_workers([leaver.name], 8)
+        simulation.scheduler.run_for(4)
+        assert are_released(simulation, [leaver]) == has_healthy_spare
+        assert bool(cluster.get_status().drains_at_risk) != has_healthy_spare

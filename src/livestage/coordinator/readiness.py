@@ -17,6 +17,10 @@ MAX_EVIDENCE_WAIT_S = 5.0
 STALLED_DISK_PROBLEM = "a write to its disk does not return"
 
 
+def has_disk_problem(heartbeat: Heartbeat) -> bool:
+    return heartbeat.disk_error is not None or heartbeat.is_disk_stalled
+
+
 class Readiness:
     """The probes that this process has requested as a leader. Times are those of `get_time`."""
 
@@ -50,7 +54,7 @@ class Readiness:
         """The caller compares the holder's version with the head. A `request_time` of 0 requires no probe."""
         if report is None:
             return "has not reported to this leader"
-        if report.disk_error or report.is_disk_stalled:
+        if has_disk_problem(report):
             return f"has a disk problem ({report.disk_error or STALLED_DISK_PROBLEM})"
         if not report.has_reached_neighbors:
             return "reaches no holder of an adjacent stage"

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.fleet import Fleet, WorkerState
 from livestage.coordinator.members import Member
+from livestage.coordinator.readiness import has_disk_problem
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.catch_up import ASSUMED_LINK_BYTES_PER_S, CatchUpEstimate
 from livestage.protocol.errors import check_invariant
@@ -105,7 +106,7 @@ _NO_STALL = Stall()
 
 
 def _has_disk_error(worker: WorkerState) -> bool:
-    return worker.report is not None and worker.report.disk_error is not None
+    return worker.report is not None and has_disk_problem(worker.report)
 
 
 class Migrations:

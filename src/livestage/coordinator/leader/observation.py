@@ -8,6 +8,7 @@ from livestage.coordinator.leader.fleet import WorkerState
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.members import DrainKind, Member
 from livestage.coordinator.placement.roster import CopyState, Roster, Server
+from livestage.coordinator.readiness import has_disk_problem
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role
 from livestage.protocol.quorum import get_host
@@ -123,5 +124,6 @@ def _has_restart_ended_drain(member: Member, start_unix_time: float) -> bool:
 def _observe_heartbeat(server: Server, heartbeat: Heartbeat, stage_count: int) -> None:
     if heartbeat.disk_stage is not None and 0 <= heartbeat.disk_stage < stage_count:
         server.disk_stage = heartbeat.disk_stage
-    server.has_disk_error = heartbeat.disk_error is not None
+    is_holder = server.member.role is Role.HOLDER  # With a stalled disk, it is replaced because it lags.
+    server.has_disk_error = heartbeat.disk_error is not None if is_holder else has_disk_problem(heartbeat)
     server.is_refused = heartbeat.refusal is not None
