@@ -13,3 +13,8 @@
 - **Wrong first version:** each retry of an unreachable spare paused a slow copy, which then did not end in time. It now pauses only for a learner that has written a chunk. And seed 153 showed that a learner whose alternative finished within 10 s was cancelled without a reported failure.
 - **Test:** `tests/simulation/test_stalled_learners.py`, and `test_unreachable_survivor_leaves_spares_for_a_drain`.
 - **Cost:** a copy that starts after over 2 s can cause needless learners. Each bad spare still costs 2 s, or 10 s if it fails after its first chunk.
+- **Failed attempt to remove that cost:** once a copy had not started, every spare sent the survivor an empty read, and placement preferred
+  those that got an answer. With 16 unreachable spares, the real outage fell from 35.2 to 5.6 s. But a survivor with a slow link then took the
+  healthy spares first, and left an unreachable one without a recorded stall. A reclaimed stage got one copy instead of two in
+  `test_drain_prefers_deferred_learners_to_spares_whose_copies_stalled`, and was lost in a real run. A further attempt must count an unanswered
+  probe as a stall for every stage.
