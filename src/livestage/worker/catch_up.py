@@ -71,6 +71,8 @@ class CatchUp:
         self._may_have_partial_file = True
         self._chunk_bytes = self._start_bytes = 0
         """Of the ended copies of this catch-up, and the reader's count at its start."""
+        self._max_failed_copy_bytes = 0
+        """The most that a failed copy has written. A copy that writes more shows that its error has ended."""
         self._sampled_bytes = 0
         self._recent_bytes = self._recent_s = 0.0
 
@@ -152,13 +154,16 @@ class CatchUp:
         self._use_offers(copy, view, own, commits)
         copy.continue_copy(view, own.has_checkpoint and own.can_reach_floor)
         if copy.phase not in (CopyPhase.DONE, CopyPhase.FAILED, CopyPhase.EXPIRED):
+            if copy.chunk_bytes > self._max_failed_copy_bytes:
+                self._context.report.clear_write_errors(FileKind.COPY)
             return None
         self.phase, self.copy, self._offers = CatchUpPhase.REPLAYING, None, {}
         self._chunk_bytes += copy.chunk_bytes
         if copy.phase is CopyPhase.FAILED:
             self._retry_time = self._context.outbox.now + TIMEOUTS.silence_s
+            self._max_failed_copy_bytes = max(self._max_failed_copy_bytes, copy.chunk_bytes)
         else:
-            self._copy_count += 1
+            self._copy_count, self._max_failed_copy_bytes = self._copy_count + 1, 0
         if copy.partial is None:
             return None
         self._context.outbox.log_event("copy_finished", version=copy.version, chunk_bytes=copy.chunk_bytes)
