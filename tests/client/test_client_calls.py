@@ -146,3 +146,13 @@ def test_payload_in_any_buffer_is_sent_as_its_bytes(offline_client, batch):
     offline_client.submit_batch(batch, "test", 1)
     body = offline_client.session.send_request.call_args.kwargs["body"]
     assert isinstance(body, bytes) and body == b"abc"
+
+
+@pytest.mark.parametrize("drained_names", [(), ("drained",)])
+def test_cancelled_drain_ends_no_quarantine(offline_client, monkeypatch, drained_names):
+    workers = [SimpleNamespace(name=name, is_quarantined=name != "drained") for name in ("a", "b", "drained")]
+    monkeypatch.setattr(offline_client, "get_status", lambda: SimpleNamespace(workers=workers))
+    monkeypatch.setattr(offline_client, "uncordon_workers", uncordon_workers := mock.Mock())
+    quarantined_names = offline_client.cancel_drain(["a", *drained_names])
+    assert uncordon_workers.call_args_list == [mock.call([name]) for name in drained_names]
+    assert quarantined_names == ["a"]

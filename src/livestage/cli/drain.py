@@ -44,11 +44,7 @@ def drain_workers(
     workers = list(dict.fromkeys(workers))
     with create_client(config) as client:
         if is_cancel:
-            client.cancel_drain(workers)
-            if is_json:
-                print_json({"cancelled": workers})
-            else:
-                print(f"Cancelled: {format_names(workers)}")
+            _cancel_drains(client, workers, is_json)
             return
         deadline = time.monotonic() + deadline_s
         statuses = client.drain_workers(workers, deadline_s, is_dry_run)
@@ -65,6 +61,18 @@ def drain_workers(
             f"not safe to take after --deadline {deadline_s:g}: {format_names(remaining)}. "
             "The drain continues; stopping these servers now counts as a crash"
         )
+
+
+def _cancel_drains(client: Client, workers: list[str], is_json: bool) -> None:
+    quarantined_names = client.cancel_drain(workers)
+    cancelled_names = [name for name in workers if name not in quarantined_names]
+    if is_json:
+        print_json({"cancelled": cancelled_names})
+    elif cancelled_names:
+        print(f"Cancelled: {format_names(cancelled_names)}")
+    if quarantined_names:
+        names = format_names(quarantined_names)
+        print(f"warning: quarantined for a wrong result until `livestage uncordon`: {names}", file=sys.stderr)
 
 
 def _wait_for_release(client: Client, forecast: list[DrainStatus], deadline: float) -> list[DrainStatus]:

@@ -235,9 +235,15 @@ class ApiClient:
         """Return drained or quarantined `workers` to service."""
         self._send_command("/v1/uncordon", dict[str, Any], api.UncordonRequest(tuple(workers)))
 
-    def cancel_drain(self, workers: Sequence[str]) -> None:
-        """Cancel the drains of `workers`. One that is already released becomes a spare."""
-        self.uncordon_workers(workers)
+    def cancel_drain(self, workers: Sequence[str]) -> list[str]:
+        """Cancel the drains of `workers`. One that is already released becomes a spare.
+
+        Return those that are quarantined when the call starts, which stay out.
+        """
+        quarantined_names = {worker.name for worker in self.get_status().workers if worker.is_quarantined}
+        if drained_names := [name for name in workers if name not in quarantined_names]:
+            self.uncordon_workers(drained_names)
+        return [name for name in workers if name in quarantined_names]
 
     def revoke_certificate(self, name: str) -> None:
         """Make all nodes refuse every certificate with this `name`, permanently."""
