@@ -153,7 +153,8 @@ class LogRoutes:
             except (OSError, CorruptDataError) as error:
                 raise InvalidInputError(f"the snapshot was not stored: {error}") from None
             finally:
-                await _run_file_operation(partial((self._directory / _UPLOAD_FILE).unlink, missing_ok=True))
+                with contextlib.suppress(OSError):
+                    await _run_file_operation((self._directory / _UPLOAD_FILE).unlink)
         return create_json_response(
             api.LogInfo(self._coordinator.get_first_local_log_step(), self._coordinator.get_head(), step)
         )
