@@ -626,6 +626,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Monthly forecasts kept the last day of February](bugs/forecast-day-of-month.md)
 - [`forecast` wrote past times after rows without a value](bugs/forecast-ignores-trailing-gap.md)
 - [`submit_batch` raised `ValueError` for an array](bugs/array-payload-raises-value-error.md)
+- [A learner's write error outlasted its cause](bugs/stale-copy-write-error.md)
+- [`drain --cancel` ended a quarantine](bugs/cancelled-drain-ended-quarantine.md)
+- [Commits stop if etcd's leader loses only its large packets (open)](bugs/etcd-leader-loses-large-packets.md)
+- [`log trim` on a failing disk gave a traceback](bugs/trim-on-failing-disk.md)
 - [One faulty follower stopped all automatic snapshots](bugs/follower-stopped-snapshots.md)
 - [`history choose` timed out if a restored log was newer than the store](bugs/log-newer-than-store.md)
 - [`log verify` passed a leader whose log lacked steps](bugs/log-verify-read-a-peer.md)
