@@ -634,3 +634,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`history choose` timed out if a restored log was newer than the store](bugs/log-newer-than-store.md)
 - [`log verify` passed a leader whose log lacked steps](bugs/log-verify-read-a-peer.md)
 - [With a hung leader disk, a failed peer read was never answered](bugs/failed-peer-read-not-repeated.md)
+- [A comment in `etcd.yaml` broke `init --reissue`](bugs/edited-etcd-config.md)

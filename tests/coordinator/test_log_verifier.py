@@ -310,8 +310,7 @@ def test_job_continues_when_a_coordinator_returns_after_many_terms(
     fleet.assert_one_history(step + 1)
 
 
-@pytest.mark.parametrize(("is_archived", "is_committed"), [(True, False), (False, True), (False, False)])
-def test_batch_of_a_second_history_is_reported_after_many_terms(
+def create_second_history(
     fleet: StoppedFleet, monkeypatch: pytest.MonkeyPatch, is_archived: bool, is_committed: bool
 ) -> None:
     """Leaders of an earlier release archive no terms."""
@@ -333,6 +332,13 @@ def test_batch_of_a_second_history_is_reported_after_many_terms(
     (fleet.commit_batch if is_committed else fleet.submit_batch)("second")
     fleet.simulation.scheduler.run_for(3)
     fleet.boot_nodes([node for node in nodes if node.process is None], "current", duration_s=20)
+
+
+@pytest.mark.parametrize(("is_archived", "is_committed"), [(True, False), (False, True), (False, False)])
+def test_batch_of_a_second_history_is_reported_after_many_terms(
+    fleet: StoppedFleet, monkeypatch: pytest.MonkeyPatch, is_archived: bool, is_committed: bool
+) -> None:
+    create_second_history(fleet, monkeypatch, is_archived, is_committed)
     assert any(machine.node.find_history_problem() for machine in fleet.list_machines())
     assert all("second" in item.node.copy.get_state().producers for item in fleet.list_machines()[:2])
 

@@ -1,5 +1,6 @@
 """A decommissioned coordinator loses its access to the nodes and to etcd."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -106,6 +107,29 @@ def test_added_coordinator_gets_the_revocation_list(tmp_path):
         update_fleet(tmp_path, FLEET, ["c1"])
     update_fleet(tmp_path, replace(FLEET, coordinators=HOSTS))
     assert len(expected) == 4 and read_revoked_numbers(tmp_path / "nodes/c4") == expected
+
+
+@pytest.mark.parametrize("text", ['# 80 ms\n{"heartbeat-interval": 80}', "heartbeat-interval: 80  # ms"])
+def test_reissue_keeps_the_settings_of_an_edited_etcd_config(tmp_path, text):
+    create_fleet(tmp_path, MANIFEST, FLEET)
+    expected = read_serial_numbers(tmp_path / "nodes/c1")
+    (path := tmp_path / "nodes/c2/etcd.yaml").write_text(text)
+    update_fleet(tmp_path, FLEET, ["c1"])
+    assert read_revoked_numbers(path.parent) == expected
+    assert json.loads(path.read_text())["heartbeat-interval"] == 80
+
+
+@pytest.mark.parametrize("content", [b"{", b"", b"[1]", b"\xff"])
+def test_reissue_names_an_invalid_etcd_config_and_can_be_repeated(tmp_path, content):
+    create_fleet(tmp_path, MANIFEST, FLEET)
+    expected = read_serial_numbers(tmp_path / "nodes/c1")
+    original = (path := tmp_path / "nodes/c2/etcd.yaml").read_bytes()
+    path.write_bytes(content)
+    with pytest.raises(InvalidInputError, match=r"c2/etcd\.yaml"):
+        update_fleet(tmp_path, FLEET, ["c1"])
+    path.write_bytes(original)
+    update_fleet(tmp_path, FLEET, ["c1"])
+    assert read_revoked_numbers(tmp_path / "nodes/c3") >= expected
 
 
 UNRECORDED_MARK = pytest.mark.xfail(strict=True, reason="no file has the certificates' serial numbers")

@@ -1,10 +1,14 @@
 """Writes the configuration files of the etcd member on a coordinator's host."""
 
+import contextlib
 import json
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+import msgspec
+
 from livestage.protocol.config_files import replace_file
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import StoreConfig
 from livestage.provisioning.credentials import ETCD_CLIENT_PREFIX, ETCD_MEMBER_PREFIX
 from livestage.provisioning.fleet_config import FleetCoordinator, join_address
@@ -64,8 +68,20 @@ def enable_revocation_list(directory: Path) -> None:
 
 
 def _update_settings(path: Path, settings: Mapping[str, object]) -> None:
-    contents = json.loads(path.read_text()) | dict(settings)
+    contents = msgspec.to_builtins(_read_settings(path) | dict(settings))
     replace_file(path, (json.dumps(contents, indent=2) + "\n").encode())
+
+
+def _read_settings(path: Path) -> dict[str, object]:
+    content = path.read_bytes()
+    with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):  # PyYAML refuses JSON with tabs.
+        return msgspec.json.decode(content, type=dict[str, object])
+    try:
+        return msgspec.yaml.decode(content, type=dict[str, object])
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(
+            f"{path} is not a YAML mapping. Correct it, and repeat the command: {error}"
+        ) from error
 
 
 def _format_initial_cluster(members: Sequence[FleetCoordinator]) -> str:
