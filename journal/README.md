@@ -635,3 +635,5 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`log verify` passed a leader whose log lacked steps](bugs/log-verify-read-a-peer.md)
 - [With a hung leader disk, a failed peer read was never answered](bugs/failed-peer-read-not-repeated.md)
 - [A comment in `etcd.yaml` broke `init --reissue`](bugs/edited-etcd-config.md)
+- [`status` advised replacing the disk of a second history](bugs/advice-for-other-history.md)
+- [`status` advised starting a revoked coordinator](bugs/advice-for-revoked-coordinator.md)

@@ -9,6 +9,7 @@ import pytest
 from livestage.coordinator.consensus.lineage import MAX_ENDED_TERMS, Lineage
 from livestage.coordinator.consensus.peers import WORKER_TIMEOUT_S
 from livestage.coordinator.errors import UnavailableError
+from livestage.coordinator.health import _check_coordinators
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import Heartbeat
 from livestage.protocol.records import ControlKind
@@ -341,6 +342,34 @@ def test_batch_of_a_second_history_is_reported_after_many_terms(
     create_second_history(fleet, monkeypatch, is_archived, is_committed)
     assert any(machine.node.find_history_problem() for machine in fleet.list_machines())
     assert all("second" in item.node.copy.get_state().producers for item in fleet.list_machines()[:2])
+
+
+def test_advice_keeps_the_disks_of_an_unrecorded_history(
+    fleet: StoppedFleet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    create_second_history(fleet, monkeypatch, is_archived=False, is_committed=False)
+    for machine in fleet.list_machines():
+        conditions = _check_coordinators(machine._collect_own_facts())
+        advice = [item.advice for item in conditions if "another history" in item.message]
+        assert len(advice) == 3 and all("Keep" in item and "carry-over" in item for item in advice)
+
+
+def test_unrecorded_history_is_chosen_as_the_refusal_advises(
+    fleet: StoppedFleet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    create_second_history(fleet, monkeypatch, is_archived=False, is_committed=False)
+    simulation, (chosen, _, other) = fleet.simulation, fleet.cluster.coordinators
+    assert f"stop {other.name}" in str(call_method(simulation, "choose_own_history", node=chosen))
+    fleet.stop_nodes([other])
+    simulation.scheduler.run_for(3)
+    assert call_method(simulation, "choose_own_history", node=chosen) is None
+    fleet.get_leader()
+    fleet.cluster.start_node(other)
+    simulation.scheduler.run_for(10)
+    assert_log_is_withheld(fleet, other)
+    assert isinstance(fleet.submit_batch("next"), int)
+    assert "second" in fleet.get_leader().process.machine.node.copy.get_state().producers
+    assert "first" in other.process.machine.node.copy.get_state().producers
 
 
 @pytest.mark.xfail(strict=True, reason="an old fleet cannot be told from a current one with dead servers")

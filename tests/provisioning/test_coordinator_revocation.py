@@ -79,6 +79,18 @@ def test_coordinator_key_can_be_revoked():
         assert cluster.get_leader() is not follower
 
 
+def test_status_advises_the_removal_of_a_revoked_coordinator():
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        simulation.cluster.kill_node(follower := get_followers(simulation)[0])
+        simulation.scheduler.run_for(1)
+        machine = simulation.cluster.get_leader().process.machine
+        assert f"Start {follower.name}" in str(machine.get_status().conditions)
+        assert call_method(simulation, "revoke_names", [follower.name]) is None
+        health = str(machine.get_status().conditions)
+        assert f"Start {follower.name}" not in health and "change-coordinators" in health
+
+
 @pytest.mark.cluster
 @pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
 def test_etcd_refuses_the_old_keys_of_a_reissued_coordinator(tmp_path):

@@ -16,6 +16,7 @@ from livestage.protocol.status import (
     ClusterFacts,
     ClusterStatus,
     CoordinatorFacts,
+    CoordinatorStatus,
     Halt,
     HaltReason,
     JobState,
@@ -57,6 +58,10 @@ _HALT_ADVICE = {
     ),
     HaltReason.BATCH_UNAVAILABLE: "Restart the coordinators that stored the batch, or submit it again.",
 }
+_OTHER_HISTORY_ADVICE = (
+    "Keep that data: it may have the only copy of acknowledged batches, which `livestage history carry-over` "
+    "submits."
+)
 _ALARM_ADVICE = {
     "NOSPACE": "Its database is at its quota. Run `etcdctl compact`, `defrag --cluster` and `alarm disarm`.",
     "CORRUPT": (
@@ -165,27 +170,44 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
         )
 
 
+def _format_start_advice(absent: Sequence[CoordinatorStatus], suffix: str) -> str:
+    """A revoked coordinator cannot rejoin, so it gets other advice."""
+    sentences = []
+    if names := [coordinator.name for coordinator in absent if not coordinator.is_revoked]:
+        sentences.append(f"Start {format_names(names)}{suffix}.")
+    if names := [coordinator.name for coordinator in absent if coordinator.is_revoked]:
+        sentences.append(
+            f"Remove the revoked {format_names(names)} with `livestage change-coordinators`. "
+            "A replacement needs a new name."
+        )
+    return " ".join(sentences)
+
+
 def _check_coordinators(facts: CoordinatorFacts) -> Iterator[Condition]:
     for name in (coordinator.name for coordinator in facts.coordinators if not coordinator.is_voter):
         advice = "Repeat `livestage change-coordinators` if it no longer runs."
         yield Condition(Kind.COORDINATOR_CHANGING, WARNING, f"{name} is being added or removed.", advice)
     count = len(facts.voters)
     live = [coordinator for coordinator in facts.voters if coordinator.is_live]
-    down = format_names([coordinator.name for coordinator in facts.voters if not coordinator.is_live])
+    absent = [coordinator for coordinator in facts.voters if not coordinator.is_live]
+    down = format_names([coordinator.name for coordinator in absent])
     # A coordinator is silent until it has registered, which an alarm prevents.
     if down and not any(member.alarms for member in facts.store_members):
         if len(live) < get_majority(count):
             message = f"No batch is accepted: {len(live)} of {count} coordinators is no majority."
-            advice = f"Start {down}, or restore the network between the coordinators."
+            advice = _format_start_advice(absent, ", or restore the network between the coordinators")
             yield Condition(Kind.COORDINATOR_MAJORITY_LOST, CRITICAL, message, advice)
         else:
             message = f"Only {len(live)} of {count} coordinators are live: no answer from {down}."
-            yield Condition(Kind.COORDINATOR_DOWN, WARNING, message, f"Start {down} before you stop another.")
+            advice = _format_start_advice(absent, " before you stop another")
+            yield Condition(Kind.COORDINATOR_DOWN, WARNING, message, advice)
     unwritable = [coordinator for coordinator in live if not coordinator.is_writable]
     if len(live) - len(unwritable) < get_majority(count) <= len(live):
         names = format_names([coordinator.name for coordinator in unwritable])
         message = f"No majority of coordinators can write: on {names}, {unwritable[0].disk_problem}."
-        yield Condition(Kind.COORDINATOR_MAJORITY_LOST, CRITICAL, message, "Free space, or repair the disks.")
+        has_other_history = any(coordinator.has_other_history for coordinator in unwritable)
+        advice = _OTHER_HISTORY_ADVICE if has_other_history else "Free space, or repair the disks."
+        yield Condition(Kind.COORDINATOR_MAJORITY_LOST, CRITICAL, message, advice)
     if facts.unavailable_step is not None:
         message = f"No live coordinator has step {facts.unavailable_step} in its log."
         advice = "Start the coordinators with their disks, or restore a log from a `livestage log copy`."
@@ -194,9 +216,10 @@ def _check_coordinators(facts: CoordinatorFacts) -> Iterator[Condition]:
         name = coordinator.name
         if coordinator.disk_problem is not None:
             message = f"The disk of {name} has a problem: {coordinator.disk_problem}."
-            yield Condition(
-                Kind.COORDINATOR_DISK_PROBLEM, WARNING, message, "Free space, or replace the disk."
+            advice = (
+                _OTHER_HISTORY_ADVICE if coordinator.has_other_history else "Free space, or replace the disk."
             )
+            yield Condition(Kind.COORDINATOR_DISK_PROBLEM, WARNING, message, advice)
         if coordinator.damaged_step_count:
             message = f"The log of {name} is damaged in {coordinator.damaged_step_count} of its steps."
             advice = "It repairs them from its peers. If this persists, run `livestage log verify`."

@@ -265,6 +265,13 @@ class Node:
         if not (election.has_read_store and self.peers.has_majority()):
             raise UnavailableError(f"{name} needs the metadata store and a majority of coordinators")
         if (other := election.find_peer_ahead()) is not None:
+            if self.copy.is_unrecorded:
+                raise InvalidInputError(
+                    f"coordinator = {name!r}: {other} has a later term, and an earlier release kept no "
+                    f"record of whether it continues the history of {name}. To choose {name}, which needs a "
+                    f"majority with its history, stop {other} and repeat the command. To keep the history of "
+                    f"{other}, follow `livestage history show`"
+                )
             raise InvalidInputError(
                 f"coordinator = {name!r}: {other} leads or has more of its history; choose it"
             )
@@ -290,8 +297,11 @@ class Node:
         for name, peer in self.peers.heartbeats.items():
             statuses[name] = replace(peer.status, is_live=name in self.peers.get_live_peers())
         statuses[self._context.name] = self._local_log.get_status()
-        voters = self._context.coordinator_set.voters
-        return tuple(replace(statuses[name], is_voter=name in voters) for name in sorted(statuses))
+        voters, revoked = self._context.coordinator_set.voters, self.revocations.enforced.entries
+        return tuple(
+            replace(statuses[name], is_voter=name in voters, is_revoked=name in revoked)
+            for name in sorted(statuses)
+        )
 
     def poll_trim_request(self, request: replication.TrimRequest) -> replication.TrimResponse | None:
         """Return the leader's response, or else send `request` to it again."""

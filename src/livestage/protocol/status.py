@@ -131,6 +131,9 @@ class CoordinatorStatus(Struct, frozen=True, kw_only=True):
     base_step: int = 0
     """Of the log's base snapshot, once it is verified."""
     storage: StorageStatus = StorageStatus()
+    has_other_history: bool = False
+    """Whether `disk_problem` is that its data may be of another history."""
+    is_revoked: bool = False
 
     def find_newest_snapshot(self, rollbacks: Sequence[tuple[int, int]]) -> int:
         """Return the step of the newest snapshot from which a replay reaches the head, or 0."""

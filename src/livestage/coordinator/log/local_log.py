@@ -112,6 +112,7 @@ class LocalLog:
             disk_problem=write_problem or self.base_snapshot.problem or self.base_snapshot.initial_problem,
             base_step=self.base_snapshot.step if self.base_snapshot.problem is None and not is_forked else 0,
             storage=self._context.storage,
+            has_other_history=is_forked or self._copy.is_unrecorded,
             is_writable=write_problem is None,
             unreachable_coordinators=tuple(self._peers.list_absent_peers()),
             unreachable_holders=self._unreachable_holders,
