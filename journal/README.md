@@ -637,3 +637,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A comment in `etcd.yaml` broke `init --reissue`](bugs/edited-etcd-config.md)
 - [`status` advised replacing the disk of a second history](bugs/advice-for-other-history.md)
 - [`status` advised starting a revoked coordinator](bugs/advice-for-revoked-coordinator.md)
+- [A moved coordinator's old keys stayed valid](bugs/moved-coordinator-keys.md)

@@ -9,6 +9,8 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, format_key_id
+from livestage.provisioning.coordinator_change import CoordinatorChange
 from livestage.provisioning.credentials import ETCD_CLIENT_PREFIX, ETCD_MEMBER_PREFIX
 from livestage.provisioning.etcd_config import ETCD_REVOCATION_LIST_NAME
 from livestage.provisioning.etcd_revocations import describe_etcd_revocation
@@ -142,6 +144,38 @@ def test_reissue_names_an_invalid_etcd_config_and_can_be_repeated(tmp_path, cont
     path.write_bytes(original)
     update_fleet(tmp_path, FLEET, ["c1"])
     assert read_revoked_numbers(tmp_path / "nodes/c3") >= expected
+
+
+MOVED_FLEET = replace(FLEET, coordinators=(replace(HOSTS[0], host="127.0.0.9"), *HOSTS[1:3]))
+
+
+def finish_change(directory: Path) -> list[str]:
+    """Run the last step of `change-coordinators`, and return its messages."""
+    messages: list[str] = []
+    CoordinatorChange(directory, 1, messages.append)._revoke_removed_members()
+    return messages
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_move_revokes_the_etcd_keys_of_the_unused_host(tmp_path, is_undone):
+    """After an undone move, the first host still runs with its first keys."""
+    create_fleet(tmp_path, MANIFEST, FLEET)
+    for fleet in (MOVED_FLEET, FLEET) if is_undone else (MOVED_FLEET,):
+        expected = read_serial_numbers(tmp_path / "nodes/c1")
+        update_fleet(tmp_path, fleet)
+    assert not read_revoked_numbers(tmp_path / "nodes/c2")
+    assert "old etcd keys of c1" in str(finish_change(tmp_path))
+    assert not finish_change(tmp_path)
+    assert read_revoked_numbers(tmp_path / "nodes/c2") == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a move revokes only the keys for etcd")
+def test_move_revokes_the_node_key_of_the_old_host(tmp_path):
+    create_fleet(tmp_path, MANIFEST, FLEET)
+    key_id = format_key_id("c1", read_certificates(tmp_path / "nodes/c1/node.crt")[0].serial_number)
+    update_fleet(tmp_path, MOVED_FLEET)
+    finish_change(tmp_path)
+    assert (path := tmp_path / "nodes/c2" / OBSOLETE_KEYS_FILE).exists() and key_id in path.read_text()
 
 
 UNRECORDED_MARK = pytest.mark.xfail(strict=True, reason="no file has the certificates' serial numbers")

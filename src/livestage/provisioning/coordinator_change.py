@@ -27,6 +27,7 @@ from livestage.provisioning.etcd_revocations import (
     list_etcd_key_owners,
     record_etcd_keys,
     revoke_etcd_keys,
+    revoke_moved_etcd_keys,
     write_etcd_revocation_list,
 )
 from livestage.provisioning.fleet import FLEET_NAME, MANIFEST_NAME, load_applied_fleet, write_coordinator_list
@@ -102,8 +103,9 @@ class CoordinatorChange:
         record_etcd_keys(self._directory, list_credentials(self._directory, self.fleet))
         removed_names = list_etcd_key_owners(self._directory).difference(names)
         revoke_etcd_keys(self._directory, removed_names)
+        moved_names = revoke_moved_etcd_keys(self._directory, self.fleet.coordinators)
         write_etcd_revocation_list(self._directory, names)
-        for message in describe_etcd_revocation(self._directory, removed_names):
+        for message in describe_etcd_revocation(self._directory, removed_names | moved_names):
             self._report(message)
 
     async def _run_with_etcd(self, function: Callable[[EtcdMembership], Awaitable[None]]) -> None:

@@ -22,6 +22,7 @@ from livestage.provisioning.credentials import (
     Credential,
 )
 from livestage.provisioning.etcd_config import ETCD_REVOCATION_LIST_NAME, enable_revocation_list
+from livestage.provisioning.fleet_config import FleetCoordinator
 from livestage.storage.files import sync_paths
 from livestage.transport.certificates import VALIDITY, CertificateAuthority, get_tls_paths, read_certificates
 
@@ -33,6 +34,8 @@ class _SerialNumbers(Struct):
 
     valid: dict[str, list[str]] = {}
     revoked: dict[str, list[str]] = {}
+    hosts: dict[str, str] = {}
+    """By serial number: the host for which a key was issued, recorded when its coordinator moves."""
 
 
 def record_etcd_keys(directory: Path, credentials: Collection[Credential]) -> None:
@@ -64,6 +67,29 @@ def revoke_etcd_keys(directory: Path, names: Collection[str]) -> None:
     for name in record.valid.keys() & set(names):
         record.revoked.setdefault(name, []).extend(record.valid.pop(name))
         _save_record(directory, record)
+
+
+def record_etcd_key_hosts(directory: Path, coordinators: Collection[FleetCoordinator]) -> None:
+    """Call it with the previous entries of changed `coordinators`, before their new keys are issued."""
+    record = _load_record(directory)
+    hosts = {number: item.host for item in coordinators for number in record.valid.get(item.name, ())}
+    if hosts:
+        record.hosts = hosts | record.hosts
+        _save_record(directory, record)
+
+
+def revoke_moved_etcd_keys(directory: Path, coordinators: Collection[FleetCoordinator]) -> set[str]:
+    """Mark the keys that `coordinators` have on other hosts as revoked, and return their owners."""
+    record, names = _load_record(directory), set()
+    for item in coordinators:
+        for number in list(record.valid.get(item.name, ())):
+            if record.hosts.get(number, item.host) != item.host:
+                record.valid[item.name].remove(number)
+                record.revoked.setdefault(item.name, []).append(number)
+                names.add(item.name)
+    if names:
+        _save_record(directory, record)
+    return names
 
 
 def write_etcd_revocation_list(directory: Path, coordinator_names: Collection[str]) -> None:

@@ -25,7 +25,11 @@ from livestage.provisioning.credentials import (
     list_removed_credentials,
 )
 from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, write_etcd_config, write_etcd_member_list
-from livestage.provisioning.etcd_revocations import revoke_etcd_keys, write_etcd_revocation_list
+from livestage.provisioning.etcd_revocations import (
+    record_etcd_key_hosts,
+    revoke_etcd_keys,
+    write_etcd_revocation_list,
+)
 from livestage.provisioning.fleet_config import (
     FleetConfig,
     FleetCoordinator,
@@ -168,6 +172,7 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
             if credential.name in reissued_names:
                 load_authority(directory / credential.authority_name).check_validity()
         record_key_ids(directory, list_credentials(directory, previous))
+        record_etcd_key_hosts(directory, set(previous.coordinators) - set(fleet.coordinators))
         withdraw_credentials(directory, replaced, removed)
         revoke_etcd_keys(directory, [item.name for item in replaced])
         for name in added_names.intersection(worker.name for worker in fleet.workers):
