@@ -638,3 +638,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`status` advised replacing the disk of a second history](bugs/advice-for-other-history.md)
 - [`status` advised starting a revoked coordinator](bugs/advice-for-revoked-coordinator.md)
 - [A moved coordinator's old keys stayed valid](bugs/moved-coordinator-keys.md)
+- [A spare's hung disk leaves a halted job without a leader (open)](bugs/hung-spare-blocks-halted-job.md)

@@ -278,6 +278,21 @@ def test_batch_is_accepted_although_no_worker_stores_a_witness(
     assert fleet.submit_batch("last") == fleet.head + 2
 
 
+HUNG_SPARE_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an acknowledgement waits for a live worker's witness"
+)
+
+
+@pytest.mark.parametrize("disk_slowdown", [1.0, pytest.param(1e6, marks=HUNG_SPARE_MARK, id="hung")])
+def test_halted_job_with_one_spare_accepts_a_batch(fleet: StoppedFleet, disk_slowdown: float) -> None:
+    fleet.boot_nodes(fleet.cluster.coordinators + fleet.cluster.workers, "current")
+    fleet.get_leader()
+    (spare := fleet.spares[0]).disk_slowdown = disk_slowdown
+    fleet.stop_nodes([node for node in fleet.cluster.workers if node is not spare])
+    fleet.simulation.scheduler.run_for(24)
+    assert fleet.submit_batch("next") == fleet.head + 1
+
+
 @pytest.mark.xfail(
     strict=True, reason="no disk has a trace of a batch that only the restored coordinators had"
 )
