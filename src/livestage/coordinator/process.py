@@ -38,6 +38,7 @@ _LANE_EXIT_TIMEOUT_S = 1.0
 _GIL_SWITCH_INTERVAL_S = 0.001
 _COLLECTION_THRESHOLD = 100_000
 """More objects than one step's votes and views have at 1,000 workers, so that those cause no collection."""
+_COLLECTION_INTERVAL_S = 60.0
 
 
 class _Owner(Struct, frozen=True):
@@ -101,6 +102,13 @@ class _EventLogHandler(logging.Handler):
         self._environment.log_event("library_error", logger=record.name, message=self.format(record))
 
 
+async def _collect_garbage_periodically() -> None:
+    """A follower needs days to reach `_COLLECTION_THRESHOLD`, and its reference cycles own native memory."""
+    while True:
+        await asyncio.sleep(_COLLECTION_INTERVAL_S)
+        gc.collect()
+
+
 async def _serve(
     config: CoordinatorConfig,
     endpoint: CoordinatorEndpoint,
@@ -113,6 +121,7 @@ async def _serve(
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_requested.set)
     async with contextlib.AsyncExitStack() as stack:
+        stack.callback(loop.create_task(_collect_garbage_periodically()).cancel)
         store = open_store(config.store, manifest.job_id)
         stack.push_async_callback(store.close)
         environment = AsyncioEnvironment(config.name, config.tls, manifest.job_id)
