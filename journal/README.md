@@ -220,6 +220,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A killed `tensorboard` command repeated points](bugs/killed-tensorboard-repeats-points.md)
 - [`tensorboard --every` stopped after a full disk](bugs/tensorboard-stops-after-full-disk.md)
 - [A revoked worker kept a warning](bugs/revoked-worker-keeps-warning.md)
+- [A coordinator's memory grew with each step](bugs/coordinator-memory-grows.md)
 - [A lagging survivor on a read-only disk was never copied](bugs/restarted-lagging-survivor-with-read-only-disk.md)
 - [A layer that only masked rows used lost its momentum and decay](bugs/masked-microbatch-skips-parameter-update.md)
 - [A leader that no worker heard kept its lease](bugs/leader-without-witness-keeps-lease.md)
