@@ -3,7 +3,8 @@
 - **Found by** the independent test of models.
 - **Showed as** a new holder that computed other results, once the counter had passed a warm-up.
 - **Cause:** objects of the standard library were not entered, and the counter had no effect in the acceptance test.
-- **Fix:** in a job with `build_version`, such a namespace is state. An unchanged one adds nothing to the image.
-- **See also** [other libraries' objects](foreign-counter-with-late-effect.md). Refusing each one that a step changes would refuse loggers and progress bars.
-- **Test:** `test_counter_in_an_argparse_namespace_is_part_of_the_state` in `tests/compute/test_training_loop_code.py`.
+- **Fix:** `check` refuses the counter, as in [other libraries' objects](foreign-counter-with-late-effect.md).
+- **Failed attempt, undone:** such a namespace became part of the state. The independent test of that fix found that an unread value in it, such as the last loss, was then refused with shards, and that existing logs with one no longer replayed.
+- **Open:** a value that only the first step stores there is accepted if each step on the example batch would store the same. No export has it, so `forecast` computes it again: `test_forecast_has_the_trained_value_in_an_argparse_namespace_or_is_refused`.
+- **Test:** `test_counter_in_an_argparse_namespace_is_refused` and `test_unread_value_in_an_argparse_namespace_trains_with_shards` in `tests/compute/test_training_loop_code.py`.
 - **Cost:** none.

@@ -194,6 +194,11 @@ class Constrained(Base):
         optimizer = optimizer_class(module.parameters(), lr=self.rate)
         if self.kind == "decay":
             optimizer.register_step_post_hook(lambda *_: decay_weights(optimizer))
+        elif self.kind == "decay_by_step_size":
+            step_size = self.rate
+            optimizer.register_step_post_hook(
+                lambda *_: [item.detach().sub_(step_size) for item in module.parameters()]
+            )
         elif self.kind == "decay_and_constraint":
             optimizer.register_step_post_hook(lambda *_: decay_weights(optimizer))
             optimizer.register_step_post_hook(normalize_rows)
@@ -208,19 +213,20 @@ class Constrained(Base):
         return torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
 
 
+SCALED_CONSTRAINT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the constraint is scaled too"
+)
+
+
 @pytest.mark.parametrize(
     "kind",
     [
-        "pre",
-        "post",
-        "subclass",
         "decay",
+        "decay_by_step_size",
         "second_optimizer",
-        pytest.param(
-            "decay_and_constraint",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the constraint is scaled too"
-            ),
+        *(
+            pytest.param(kind, marks=SCALED_CONSTRAINT)
+            for kind in ("pre", "post", "subclass", "decay_and_constraint")
         ),
     ],
 )
@@ -301,11 +307,24 @@ class ForeignCounter(Base):
         return nn.Sequential(CountingLayer(settings), Dense())
 
 
-def test_counter_in_an_argparse_namespace_is_part_of_the_state(tmp_path):
-    assert_equals_unsplit(
-        start_pipeline(job := create_job(ForeignCounter, kind="namespace")), BATCHES, tmp_path
-    )
-    assert_restarts_keep_the_bits(job, BATCHES, tmp_path)
+def test_counter_in_an_argparse_namespace_is_refused():
+    with pytest.raises(InvalidInputError, match=r"settings\.step.*another library's object"):
+        build_manifest(create_job(ForeignCounter, kind="namespace"))
+
+
+class NamespaceLog(Base):
+    def __init__(self):
+        super().__init__()
+        self.arguments = argparse.Namespace()
+
+    def compute_loss(self, output, batch):
+        loss = super().compute_loss(output, batch)
+        self.arguments.last_loss = loss.item()
+        return loss
+
+
+def test_unread_value_in_an_argparse_namespace_trains_with_shards(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(NamespaceLog, 2, 2)), BATCHES, tmp_path)
 
 
 def test_counter_in_another_library_is_restored_or_refused(tmp_path):

@@ -96,7 +96,7 @@ def _iterate_constants(
     storages = {parameter.untyped_storage().data_ptr() for parameter in module.parameters()}
     for path, node in graph.nodes.items():
         value = node.target
-        if path.startswith(("optimizer", *SCHEDULE_ROOTS)) or path in graph.argument_paths:
+        if path.startswith(("optimizer", *SCHEDULE_ROOTS)):
             continue
         if isinstance(node, ArrayNode):
             if not torch.is_tensor(value) or not (

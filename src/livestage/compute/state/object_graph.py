@@ -4,7 +4,6 @@ Each object is a node with a shallow copy of its initial content. Its path from 
 messages and in stored state, and is the same in every process that builds the same objects.
 """
 
-import argparse
 import functools
 import itertools
 import operator
@@ -321,8 +320,6 @@ class ObjectGraph:
         self._packages = packages
         self._excluded = {id(item): item for item in excluded}
         self._is_extended = False
-        self.argument_paths: set[str] = set()
-        """Of the nodes that `enter_argument_namespaces` has added."""
         for root in roots.items():
             self._add_objects([root])
         self._copy_views()
@@ -348,21 +345,6 @@ class ObjectGraph:
         for node in self.nodes.values():
             if isinstance(node, BufferNode):
                 node.track_buffers(self._excluded)
-        self._copy_views()
-
-    def enter_argument_namespaces(self) -> None:
-        """Also enter each `argparse.Namespace`. No other object's path changes."""
-        known_paths = set(self.nodes)
-        while namespaces := [
-            (path, value)
-            for path, value in self.objects.items()
-            if isinstance(value, argparse.Namespace)
-            and path not in self.nodes
-            and id(value) not in self._excluded
-        ]:
-            for path, value in namespaces:
-                self._add_objects(list(self._enter_attributes(path, value)))
-        self.argument_paths = self.nodes.keys() - known_paths
         self._copy_views()
 
     def _add_objects(self, roots: Iterable[tuple[str, Any]]) -> None:

@@ -21,7 +21,6 @@ from livestage.compute.state.optimizer_creation import (
     remove_meta_parameters,
 )
 from livestage.compute.state.state_keys import SharedState, decode_key, encode_key
-from livestage.compute.state.update_scale import scale_update
 from livestage.compute.state.values import ExactValues, are_values_equal, encode_values
 from livestage.compute.tensors import get_dtype_name
 from livestage.protocol.errors import InvalidInputError, LivestageError
@@ -169,14 +168,16 @@ class StageOptimizer:
     def step_with_scaled_update(self, scale: float) -> None:
         """Scale the change of the weights, which works however the optimizer chooses its rate."""
         parameters = [parameter for parameter in self._names if parameter.requires_grad and scale != 1]
-        with scale_update(self.optimizer, parameters, scale, self._config.has_compute_fixes):
-            if self.optimizer is not None and not self._is_idle():
-                try:
-                    with self.activate_view():
-                        self.optimizer.step()
-                except Exception as error:  # A hook may need at least one parameter.
-                    if not self._is_empty or isinstance(error, MemoryError | LivestageError):
-                        raise
+        previous = [parameter.detach().clone() for parameter in parameters]
+        if self.optimizer is not None and not self._is_idle():
+            try:
+                with self.activate_view():
+                    self.optimizer.step()
+            except Exception as error:  # A hook may need at least one parameter.
+                if not self._is_empty or isinstance(error, MemoryError | LivestageError):
+                    raise
+        for parameter, weights in zip(parameters, previous, strict=True):
+            parameter.detach().sub_(weights).mul_(scale).add_(weights)
 
     def _is_idle(self) -> bool:
         """A `step` may need at least one gradient. A hook may unfreeze the stage."""

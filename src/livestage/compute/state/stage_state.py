@@ -118,8 +118,6 @@ class StageState:
         if config.has_compute_fixes:
             self._add_schedule(graph)
         graph.add_namespace("optimizer.state", self.optimizer.shared_state)
-        if config.has_compute_fixes and config.has_build_fixes:
-            graph.enter_argument_namespaces()
         self.attributes = AttributeState(graph, self.module_state if config.has_compute_fixes else None)
         self._assigned_buffers = AssignedBuffers(module if config.has_compute_fixes else nn.Module())
         self._update_count = 0
