@@ -92,3 +92,31 @@ def test_forecast_follows_the_reset_of_a_counter(tmp_path):
     rows = [(format_time(index), total) for index, total in enumerate(totals)]
     (forecast,) = compute_forecasts(tmp_path, "time,ifHCInOctets", rows)
     assert forecast[0].time == format_time(100, pattern=ISO_PATTERN)
+
+
+@pytest.mark.parametrize(("last_hour", "expected_day"), [(6, 21), (18, 21), (23, 21), (24, 22), (47, 22)])
+def test_daily_column_of_an_hourly_table_keeps_its_next_slot(tmp_path, last_hour, expected_day):
+    rows = [
+        (1_704_067_200 + 3600 * hour, 5 + hour % 7, "" if hour % 24 or hour > 50 * 24 else 5 + hour % 11)
+        for hour in range(50 * 24 + last_hour + 1)
+    ]
+    _, daily = compute_forecasts(tmp_path, "time,north,south", rows)
+    assert daily[0].time == f"2024-02-{expected_day}T00:00:00Z"
+
+
+@pytest.mark.parametrize(("last_day", "expected_month"), [(2, 2), (20, 2), (31, 2), (32, 3), (50, 3)])
+def test_monthly_column_of_a_daily_table_keeps_its_next_slot(tmp_path, last_day, expected_month):
+    days = [date(2022, 1, 1) + timedelta(index) for index in range(730 + last_day)]
+    rows = [
+        (str(day), 5 + index % 7, 5 + index % 11 if day.day == 1 and index <= 730 else "")
+        for index, day in enumerate(days)
+    ]
+    _, monthly = compute_forecasts(tmp_path, "date,north,south", rows)
+    assert monthly[0].time == f"2024-0{expected_month}-01T00:00:00Z"
+
+
+def test_early_poll_without_a_value_has_its_slot(tmp_path):
+    times = [1_704_067_200 + 300 * index + index % 3 for index in range(100)]
+    rows = [(time, 5 + index % 7, 5 + index % 11 if index < 99 else "") for index, time in enumerate(times)]
+    _, second = compute_forecasts(tmp_path, "time,north,south", rows)
+    assert second[0].time.startswith("2024-01-01T08:20")

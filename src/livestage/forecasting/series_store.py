@@ -28,7 +28,13 @@ from livestage.forecasting.classification import (
 from livestage.forecasting.hidden_ids import ColumnSample
 from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, Series, TimeScale, build_series
 from livestage.forecasting.series_columns import Role
-from livestage.forecasting.time_scales import TimeTable, infer_time_scale, mark_placeholder_times
+from livestage.forecasting.time_scales import (
+    TimeTable,
+    count_elapsed_slots,
+    floor_to_month,
+    infer_time_scale,
+    mark_placeholder_times,
+)
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 from livestage.protocol.errors import InvalidInputError
 
@@ -269,10 +275,13 @@ class SeriesStore:
                     "rows with a placeholder time, such as 0 or 9999-12-31, are not used in", ["/".join(key)]
                 )
                 times, values = times[~is_placeholder], values[~is_placeholder]
-            if has_trailing_gap := observations.last_gap_time > times.max():
-                times = np.append(times, observations.last_gap_time)
-            name = observations.time_column
-            if (table := self._time_tables.get(name)) is None or table.scale is None:
+            name, gap_time = observations.time_column, observations.last_gap_time
+            table = self._time_tables.get(name)
+            if gap_time > times.max() and (table is None or table.scale is None):
+                gap_time = floor_to_month(name, times, observations.has_dates, gap_time)
+            if has_trailing_gap := gap_time > times.max():
+                times = np.append(times, gap_time)
+            if table is None or table.scale is None:
                 times, scale = infer_time_scale(name, times, observations.has_dates)
             elif is_counter:  # It also rises during the table's gaps.
                 times, scale = table.convert_indices(times), TimeScale(1.0, 0.0)
@@ -280,7 +289,7 @@ class SeriesStore:
                 scale = table.scale
             series = build_series("/".join(key), times[: len(values)], values, scale, is_counter)
             if has_trailing_gap:
-                slot_count = round((times[-1] - series.axis.last_time) / series.axis.interval)
+                slot_count = count_elapsed_slots(series.axis, times[:-1], times[-1])
                 series = replace(series, axis=series.axis._replace(trailing_slot_count=slot_count))
             observations.series = series
         return observations.series

@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, TimeScale
+from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, TimeAxis, TimeScale
 
 SPREADSHEET_DAY_RANGE = (20_000, 80_000)
 SPREADSHEET_DAY_OF_1970 = 25_569
@@ -65,15 +65,43 @@ def infer_time_scale(
         times, are_dates = months.astype("datetime64[M]").astype("datetime64[s]").astype(np.float64), True
     elif _are_week_numbers(times):
         times, are_dates = _convert_week_numbers(times), True
-    if are_dates or first >= MIN_UNIX_TIME:
-        scale = TimeScale(1.0, 0.0)
-    elif SPREADSHEET_DAY_RANGE[0] < first <= last < SPREADSHEET_DAY_RANGE[1] and (
-        "date" in time_column or (times % 1 != 0).any()
-    ):
-        scale = TimeScale(SECONDS_PER_DAY, -SPREADSHEET_DAY_OF_1970 * SECONDS_PER_DAY)
-    else:
+    if (scale := _infer_linear_scale(time_column, times, are_dates)) is None:
         return times, None
     return _count_months(scale.origin_time + times * scale.unit_s) or (times, scale)
+
+
+def _infer_linear_scale(time_column: str, times: FloatArray, are_dates: bool) -> TimeScale | None:
+    first, last = times.min(), times.max()
+    if are_dates or first >= MIN_UNIX_TIME:
+        return TimeScale(1.0, 0.0)
+    if SPREADSHEET_DAY_RANGE[0] < first <= last < SPREADSHEET_DAY_RANGE[1] and (
+        "date" in time_column or (times % 1 != 0).any()
+    ):
+        return TimeScale(SECONDS_PER_DAY, -SPREADSHEET_DAY_OF_1970 * SECONDS_PER_DAY)
+    return None
+
+
+def floor_to_month(time_column: str, times: FloatArray, are_dates: bool, end_time: float) -> float:
+    """If `times` are calendar months, return their latest slot up to `end_time`, and otherwise `end_time`."""
+    if (scale := _infer_linear_scale(time_column, times, are_dates)) is None:
+        return end_time
+    months = _count_months(scale.origin_time + times * scale.unit_s)
+    if months is None or (convert_time := months[1].convert_time) is None:
+        return end_time
+    unix_time = scale.origin_time + end_time * scale.unit_s
+    month_count = round((unix_time - months[1].origin_time) / SECONDS_PER_MONTH)
+    if convert_time(month_count) > unix_time:
+        month_count -= 1
+    if month_count <= 0:
+        return float(times.max())
+    return (convert_time(month_count) - scale.origin_time) / scale.unit_s
+
+
+def count_elapsed_slots(axis: TimeAxis, times: FloatArray, end_time: float) -> int:
+    """Count the slots after `axis.last_time` up to `end_time`, allowing for the jitter of `times`."""
+    steps = np.diff(np.unique(times)) / axis.interval
+    jitter = float(np.quantile(np.abs(steps - np.rint(steps)), 0.9)) if len(steps) else 0.0
+    return int((end_time - axis.last_time) / axis.interval + min(2 * jitter + 1e-6, 0.5))
 
 
 def _are_week_numbers(times: FloatArray) -> bool:
