@@ -477,6 +477,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A counter in an `argparse.Namespace` was not restored](bugs/namespace-counter-not-restored.md)
 - [The loss read a number that only stage 0 had assigned](bugs/input-number-read-stale.md)
 - [`forecast` skipped the next slot of a column with a longer interval](bugs/forecast-skips-next-slot.md)
+- [No export of a model with a carried recurrent state could forecast](bugs/forecast-fails-with-carried-state.md)
 - [A history list in a dict halted the job](bugs/list-in-dict-halts-job.md)
 - [A learning-rate scale broke weight constraints](bugs/rate-scale-breaks-constraint.md)
 - [A frozen stage never ran the optimizer's hooks](bugs/frozen-stage-misses-step-hook.md)

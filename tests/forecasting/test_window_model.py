@@ -1,5 +1,7 @@
 """A user's forecasting model gets the built-in forecaster's windows, `evaluate` and `forecast`."""
 
+import argparse
+import contextlib
 import itertools
 from pathlib import Path
 
@@ -175,7 +177,8 @@ class TransientState(nn.Module):
 
     def __init__(self, kind):
         super().__init__()
-        self.kind, self.call_count = kind, 0
+        self.kind, self.call_count, self.hidden = kind.removeprefix("carried_"), 0, None
+        self.carries_rows = kind.startswith("carried_")
         self.register_buffer("offset", torch.zeros(16) if kind == "filled" else None, persistent=False)
 
     def forward(self, inputs):
@@ -186,6 +189,10 @@ class TransientState(nn.Module):
         gain = 1 + self.call_count if self.kind == "counter" else 1
         gain += self.kind == "late" and self.call_count >= 5
         self.call_count += self.training
+        if self.hidden is not None:
+            inputs = inputs + self.hidden
+        if self.carries_rows and self.training:
+            self.hidden = inputs.detach()
         return (inputs - self.offset) * gain
 
 
@@ -241,3 +248,59 @@ def test_weights_only_export_without_late_state_is_refused(tmp_path, data_path):
     pipeline.export(snapshot := tmp_path / "snapshot")
     with pytest.raises(InvalidInputError, match="--full-state"):
         load_forecaster(snapshot, job_path)
+
+
+@pytest.mark.parametrize("model_class", [TransientForecaster, TransientModuleForecaster])
+@pytest.mark.parametrize("kind", ["lazy", "constant"])
+def test_forecast_omits_the_state_of_the_training_rows(tmp_path, data_path, model_class, kind):
+    history, forecasts = np.random.default_rng(0).normal(size=(3, 24)), []
+    for name in (kind, f"carried_{kind}"):
+        job = replace(create_job(kind=name), model=f"{__name__}:{model_class.__name__}", microbatch_count=1)
+        save_config(job_path := tmp_path / f"{name}.toml", job)
+        pipeline = start_pipeline(job)
+        pipeline.run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+        pipeline.export(full_state := tmp_path / name, full_state=True)
+        forecasts.append(load_forecaster(full_state, job_path).predict_values(history))
+    np.testing.assert_array_equal(*forecasts)
+    pipeline.export(weights := tmp_path / "weights")
+    if kind == "constant":
+        np.testing.assert_array_equal(
+            load_forecaster(weights, job_path).predict_values(history), forecasts[0]
+        )
+    else:
+        with pytest.raises(InvalidInputError, match="--full-state"):
+            load_forecaster(weights, job_path)
+
+
+class NamespaceOffset(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.arguments = argparse.Namespace(offset=None)
+
+    def forward(self, inputs):
+        if self.arguments.offset is None:
+            self.arguments.offset = inputs.abs().mean().item()
+        return inputs - self.arguments.offset
+
+
+class NamespaceForecaster(FeatureForecaster):
+    def build_stage(self, stage, stage_count):
+        layers = [NamespaceOffset, lambda: nn.Linear(24, 16), lambda: nn.Linear(16, 4)]
+        return split_sequential(layers, stage, stage_count)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no export has another library's object")
+def test_forecast_has_the_trained_value_in_an_argparse_namespace_or_is_refused(tmp_path, data_path):
+    job = replace(create_job(), model=f"{__name__}:NamespaceForecaster", microbatch_count=1)
+    save_config(job_path := tmp_path / "job.toml", job)
+    with contextlib.suppress(InvalidInputError):
+        build_manifest(job)
+        pipeline = start_pipeline(job)
+        pipeline.run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+        pipeline.export(full_state := tmp_path / "full_state", full_state=True)
+        forecaster = load_forecaster(full_state, job_path)
+        windows = np.random.default_rng(0).normal(size=(32, 28))
+        history, targets = np.hsplit(windows, [24])
+        errors = np.abs(forecaster.predict_values(history) - targets) / compute_normalization(history)[1]
+        batch = build_window_batch(windows, np.ones(windows.shape, bool), forecaster.options)
+        assert errors.mean() == pytest.approx(pipeline.run_step(batch).loss, rel=1e-5)

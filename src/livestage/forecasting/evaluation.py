@@ -6,7 +6,7 @@ before the split, averaged per series, and then averaged over the series with eq
 """
 
 import functools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -68,12 +68,18 @@ class Evaluation(Struct, frozen=True):
 class Forecaster:
     """The unsplit model, on values in a series' own units (after the logarithm, if `options.log_scale`)."""
 
-    def __init__(self, model: TrafficForecaster | WindowModel, module: nn.Module) -> None:
+    def __init__(
+        self,
+        model: TrafficForecaster | WindowModel,
+        module: nn.Module,
+        loaders: Sequence[TrainedStateLoader] = (),
+    ) -> None:
         self.options: AnyWindowOptions = (
             model.get_window_options() if isinstance(model, WindowModel) else model.options
         )
         self._model = model
         self._module = module
+        self._loaders = loaders
 
     def predict_values(self, history: FloatArray) -> FloatArray:
         """Map [rows, context_length] values to the [rows, horizon] values that follow them.
@@ -89,12 +95,22 @@ class Forecaster:
         lower_bound = np.where(history.min(axis=1, keepdims=True) < 0, -np.inf, 0.0)
         return np.asarray(np.maximum(offset + scale * output.double().numpy(), lower_bound), np.float64)
 
-    def train_transient_state(self) -> None:
+    def get_changed_shapes(self) -> dict[str, list[torch.Size]]:
+        return dict(item for loader in self._loaders for item in loader.get_changed_shapes().items())
+
+    def restore_values(self, paths: Container[str]) -> None:
+        """Give the attributes at `paths` their built values."""
+        for loader in self._loaders:
+            loader.restore_values(paths)
+
+    def train_transient_state(self, row_count: int = _TRIAL_ROW_COUNT) -> None:
         """Train one step on the example batch, and undo its changes of the `state_dict`."""
         model, module = self._model, self._module.train()
         weights = {name: tensor.clone() for name, tensor in module.state_dict().items()}
         arrays = model.create_example_batch()
-        batch = {name: torch.tensor(array[:_TRIAL_ROW_COUNT]) for name, array in arrays.items()}
+        batch = {
+            name: torch.tensor(array[np.arange(row_count) % len(array)]) for name, array in arrays.items()
+        }
         optimizer = None
         with suppress_model_errors():  # `create_optimizer` may work only for a stage.
             optimizer = model.create_optimizer(module)
@@ -110,16 +126,41 @@ class Forecaster:
         return call_module(self._module, inputs if isinstance(inputs, tuple) else (inputs,))
 
 
-def _needs_full_state(load_copy: Callable[[], Forecaster]) -> bool:
+def _create_history(forecaster: Forecaster, row_count: int) -> FloatArray:
+    return np.random.default_rng(1).normal(size=(row_count, forecaster.options.context_length))
+
+
+def _find_row_state(load_copy: Callable[[], Forecaster]) -> set[str]:
+    """Return the paths of state whose shape follows the batch's, if a forecast of more rows fails with it."""
+    with suppress_model_errors(), suppress_output(), seed_generators(1):  # The model may reject these rows.
+        forecaster = load_copy()
+        forecaster.train_transient_state()
+        if not (shapes := forecaster.get_changed_shapes()):
+            return set()
+        with suppress_model_errors():
+            forecaster.predict_values(_create_history(forecaster, _TRIAL_ROW_COUNT + 1))
+            return set()
+        forecaster = load_copy()
+        forecaster.train_transient_state(_TRIAL_ROW_COUNT // 2)
+        return {
+            path
+            for path, value in forecaster.get_changed_shapes().items()
+            if shapes.get(path, value) != value
+        }
+    return set()
+
+
+def _needs_full_state(load_copy: Callable[[], Forecaster], row_paths: Container[str]) -> bool:
     """Return whether a training step changes the forecasts through state outside the `state_dict`."""
     forecasts = []
     for is_trained in (True, False):
         forecaster = load_copy()
-        history = np.random.default_rng(1).normal(size=(_TRIAL_ROW_COUNT, forecaster.options.context_length))
+        history = _create_history(forecaster, _TRIAL_ROW_COUNT)
         with suppress_model_errors(), suppress_output():  # The model may reject these rows.
             if is_trained:
                 with seed_generators(1):
                     forecaster.train_transient_state()
+            forecaster.restore_values(row_paths)
             with seed_generators(2):
                 forecasts.append(forecaster.predict_values(history))
     return len(forecasts) == 2 and not np.allclose(
@@ -141,12 +182,19 @@ def load_forecaster(snapshot: Path, job_path: Path | None = None) -> Forecaster:
             load_copy = functools.partial(
                 _load_window_model, resolve_build_version(job, snapshot), weights, reader
             )
-            if reader.step and not reader.is_full_state and _needs_full_state(load_copy):
+            row_paths = (
+                _find_row_state(functools.partial(load_copy, loads_attributes=False))
+                if reader.step
+                else set()
+            )
+            if reader.step and not reader.is_full_state and _needs_full_state(load_copy, row_paths):
                 raise InvalidInputError(
                     f"the forecasts of {job.model!r} depend on attributes or non-persistent buffers that "
                     f"training changes, which snapshot {str(snapshot)!r} lacks; export with --full-state"
                 )
-            return load_copy()
+            forecaster = load_copy()
+            forecaster.restore_values(row_paths)
+            return forecaster
     try:
         model = TrafficForecaster(**_infer_options(weights))
         with torch.device("meta"):
@@ -161,7 +209,7 @@ def load_forecaster(snapshot: Path, job_path: Path | None = None) -> Forecaster:
 
 
 def _load_window_model(
-    job: JobConfig, weights: dict[str, torch.Tensor], reader: SnapshotReader
+    job: JobConfig, weights: dict[str, torch.Tensor], reader: SnapshotReader, loads_attributes: bool = True
 ) -> Forecaster:
     activate_profile(get_core_count())
     model = construct_model(job)
@@ -187,11 +235,11 @@ def _load_window_model(
             for tensor in part.state_dict(keep_vars=True).values():
                 tensor.data = tensor.data.clone()  # A stage's image is read-only.
             part.load_state_dict(weights, strict=False)
-        for index, loader in enumerate(loaders):
+        for index, loader in enumerate(loaders if loads_attributes else ()):
             # Every stage runs a module's code outside its layers, but only the last runs all of it.
             for stage in [index] if reader.stage_count == len(loaders) else range(reader.stage_count):
                 loader.load_stage(reader, stage)
-    return Forecaster(model, (parts[0] if len(parts) == 1 else StageSequential(*parts)).eval())
+    return Forecaster(model, (parts[0] if len(parts) == 1 else StageSequential(*parts)).eval(), loaders)
 
 
 def _build_stage(job: JobConfig, stage: int, model: WindowModel) -> nn.Module:

@@ -1,7 +1,10 @@
 """Loads the non-persistent buffers and the attributes of a full-state export into a module for inference."""
 
+from collections.abc import Container
+
 import torch
 from torch import nn
+from torch.utils._pytree import tree_leaves
 
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.model import PipelineModel
@@ -25,6 +28,18 @@ class TrainedStateLoader:
         self._graph.extend_coverage()
         self._graph.objects = add_root_paths(self._graph.objects)
         self._buffers = dict(module.named_buffers(remove_duplicate=False))
+
+    def get_changed_shapes(self) -> dict[str, list[torch.Size]]:
+        """Map the path of each changed value to the shapes of its tensors."""
+        return {
+            change.path: [leaf.shape for leaf in tree_leaves(change.value) if torch.is_tensor(leaf)]
+            for change in self._graph.find_changes()
+        }
+
+    def restore_values(self, paths: Container[str]) -> None:
+        for change in self._graph.find_changes():
+            if change.path in paths:
+                change.node.write_value(change.name, change.initial)
 
     def load_stage(self, reader: SnapshotReader, stage: int) -> None:
         """Assign the values of the exported `stage` to those of its objects that `module` has."""
