@@ -447,3 +447,37 @@ class NoisyNormalization(Base):
 
 def test_dropout_and_normalization_keep_microbatches_of_one_row():
     assert not build_manifest(create_job(NoisyNormalization, 4)).min_microbatch_rows
+
+
+class HeadRateFromLoss(Base):
+    def build_unsplit(self):
+        return nn.Sequential(Dense(), Dense())
+
+    def create_optimizer(self, module):
+        selector_type = bool if self.kind == "boolean" else int
+        groups = [
+            {"params": layer.parameters(), "is_head": selector_type(name == "1")}
+            for name, layer in module.named_children()
+        ]
+        self.optimizer = torch.optim.SGD(groups, lr=0.1)
+        return self.optimizer
+
+    def compute_loss(self, output, batch):
+        for group in self.optimizer.param_groups:
+            if group["is_head"]:
+                group["lr"] = 0.01 if batch["features"].max() > 5 else 0.1
+        return super().compute_loss(output, batch)
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "boolean",
+        pytest.param(
+            "integer",
+            marks=pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a number is no selector"),
+        ),
+    ],
+)
+def test_loss_sets_the_rate_of_selected_groups(tmp_path, kind):
+    assert_equals_unsplit(start_pipeline(create_job(HeadRateFromLoss, kind=kind)), BATCHES, tmp_path)
