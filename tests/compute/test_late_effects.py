@@ -192,3 +192,43 @@ class NodeClipping(Base):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trial does not see a hook on a grad_fn")
 def test_inactive_clip_on_a_grad_fn_trains_as_unsplit(tmp_path):
     assert_equals_unsplit(start_pipeline(create_job(NodeClipping, 4)), OUTLIER_BATCHES, tmp_path)
+
+
+class SpikeCountingLayer(Dense):
+    def __init__(self, kind):
+        super().__init__()
+        self.kind, self.large_norms = kind, []
+
+    def record_norm(self, gradient):
+        if gradient.norm() > 0.5:
+            self.large_norms.append(gradient.norm().item())
+        return clip_norm(gradient, 0.5) if self.kind == "clip" else None
+
+    def forward(self, values):
+        hidden = super().forward(values)
+        if hidden.requires_grad:
+            hidden.register_hook(self.record_norm)
+        return hidden.tanh() / (1 + len(self.large_norms) if self.kind == "read" else 1)
+
+
+class SpikeCounting(Base):
+    def build_unsplit(self):
+        return nn.Sequential(SpikeCountingLayer(self.kind), Dense())
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected_count"),
+    [
+        ("read", 1),
+        ("clip", 1),
+        pytest.param(
+            "unread",
+            4,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trial treats it as read"),
+        ),
+    ],
+)
+def test_hook_that_records_large_gradients_trains_as_unsplit(tmp_path, kind, expected_count):
+    pipeline = start_pipeline(create_job(SpikeCounting, 4, kind=kind))
+    assert_equals_unsplit(pipeline, OUTLIER_BATCHES * 2, tmp_path)
+    assert pipeline.job.microbatch_count == expected_count
