@@ -473,6 +473,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Shards dropped a counter's increments](bugs/shards-drop-buffer-updates.md)
 - [`squeeze()` changed the result in microbatches of one row](bugs/one-row-changes-result.md)
 - [The loss set the rate of the last stage only](bugs/loss-sets-rate-of-last-stage.md)
+- [Some logs of 381b7df with Adam do not replay (open)](bugs/adam-layout-change-breaks-replay.md)
 - [A hook that only records large gradients is refused with shards (open)](bugs/gradient-spike-log-refused.md)
 - [A loss that set only the head's rate halted the job](bugs/head-rate-from-loss-halts.md)
 - [The native Adam hid its state from hooks and the loss](bugs/adam-hides-state-from-passes.md)
