@@ -283,7 +283,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A restore changed which references shared an object](bugs/restore-changes-object-identity.md)
 - [A restore of every coordinator dropped the last acknowledgements](bugs/unwitnessed-acknowledgements.md)
 - [A restored coordinator never caught up](bugs/restored-coordinator-never-catches-up.md)
-- [A returning holder's replay and the copy to a spare exceeded 30 s](bugs/replay-and-copy-in-series.md)
+- [A returning holder's replay and the copy to a spare run in series (open)](bugs/replay-and-copy-in-series.md)
 - [SIGTERM ended a starting worker without a drain](bugs/sigterm-during-worker-startup.md)
 - [Former holders waited indefinitely for step records from a hung disk](bugs/replay-waits-for-hung-disk.md)
 - [A file that failed with `EUCLEAN` or `EBADMSG` was never replaced](bugs/file-system-checksum-errors.md)

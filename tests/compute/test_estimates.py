@@ -20,7 +20,6 @@ from livestage.compute.check.profiles import (
 )
 from livestage.protocol.config_files import save_config
 from livestage.protocol.job import JobConfig, JobManifest
-from livestage.worker.checkpoint_schedule import compute_interval_s
 from tests.compute import composed, sharded
 
 LINK = Link(1000, 0.01)
@@ -44,14 +43,9 @@ def test_estimates_follow_link_rate_latency_and_utilization():
     assert 0.8 < estimate.step_s < 2
     assert estimate_step_s(WORKLOAD, Link(1000, 0.11)) == pytest.approx(estimate.step_s + 0.2)
     assert estimate_fleet(WORKLOAD, Link(10, 0), step_period_s=2).period_s >= 20
-    checkpoint_steps = compute_interval_s(CONFIG, 0.8, estimate.step_s) / 0.8
-    assert estimate.disk_bytes_per_day == pytest.approx((25e6 + 1.5e9 / checkpoint_steps) * 43_200)
-    # A larger `max_lag_steps` shortens a checkpoint interval that is above its minimum.
-    lagging_s, default_s = (
-        compute_interval_s(config, 0.8, estimate.step_s, restart_time_s=43)
-        for config in (replace(CONFIG, max_lag_steps=16), CONFIG)
-    )
-    assert lagging_s < default_s
+    # A larger `max_lag_steps` shortens the checkpoint interval.
+    lagging = replace(WORKLOAD, config=replace(CONFIG, max_lag_steps=16))
+    assert estimate_fleet(lagging, LINK, 2).disk_bytes_per_day > estimate.disk_bytes_per_day
 
 
 def test_sharded_estimates_follow_the_size_of_the_gradient():

@@ -10,29 +10,20 @@ from livestage.worker.record_store import MIN_RETAINED_BYTES
 
 START_UP_S = 14.0
 """The part of a restart that is left for imports, building the stage and reading the checkpoint."""
-COPY_S = 13.0
-"""The part that is left for the copy to a spare, if no second holder returns: 1.5 GB at 1 Gbps.
-
-It is a constant, since the rate of a future spare's link is unknown.
-"""
 MAX_REPLAY_STEPS = 1000
 RECORD_BYTES_FACTOR = 2
 _OVERDUE_FACTOR = 1.4
 
 
 def compute_interval_s(
-    job: JobConfig,
-    step_replay_s: float,
-    step_time_s: float,
-    restart_time_s: float = DEFAULT_RESTART_TIME_S,
-    copy_s: float = COPY_S,
+    job: JobConfig, step_replay_s: float, step_time_s: float, restart_time_s: float = DEFAULT_RESTART_TIME_S
 ) -> float:
     """Return the replay time between checkpoints.
 
     A restart also replays the steps after the floor and runs a new one, perhaps with all its shards.
     """
     floor_s = min(job.max_lag_steps * step_replay_s, TIMEOUTS.demotion_s + step_replay_s)
-    reserved_s = START_UP_S + floor_s + copy_s + job.data_parallel_size * step_time_s
+    reserved_s = START_UP_S + floor_s + job.data_parallel_size * step_time_s
     return max(TIMEOUTS.demotion_s, restart_time_s - reserved_s)
 
 
@@ -77,13 +68,11 @@ class CheckpointSchedule:
         is_time_bounded = view.is_holder or (
             view.head - version <= job.max_lag_steps and len(view.get_other_holders()) >= QUORUM_SIZE
         )
-        is_postponed = has_pins or not view.is_holder
-        # With `COPY_S`, a checkpoint would be overdue during every copy, and would spill the copy's pin.
-        copy_s = 0.0 if is_postponed else COPY_S
-        interval_s = compute_interval_s(job, compute_s / step_count, view.step_time_s, restart_time_s, copy_s)
+        interval_s = compute_interval_s(job, compute_s / step_count, view.step_time_s, restart_time_s)
         elapsed = max(
             is_time_bounded * compute_s / interval_s,
             (counters.record_bytes - self._start_record_bytes) / max(1, byte_limit),
             step_count / MAX_REPLAY_STEPS,
         )
+        is_postponed = has_pins or not view.is_holder
         return elapsed + is_last_shared >= (_OVERDUE_FACTOR if is_postponed else self._interval_scale)
