@@ -6,5 +6,6 @@
 - **Cause:** garbage collection starts after 100,000 net allocations. A follower has about 450 in 1,000 steps, so it never collected. One forced
   collection returned its block count to that of step 1,100.
 - **Fix:** a full collection every minute. The imported modules are frozen, so it omits them.
+  From step 7,300 to 15,500, each follower then gained 0.2 MB instead of 1.3. The leader ended at 288 MB in both runs.
 - **Test:** `test_idle_coordinator_frees_a_reference_cycle`. The soak run was not repeated.
 - **Cost:** not measured.

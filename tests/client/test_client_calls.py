@@ -156,3 +156,17 @@ def test_cancelled_drain_ends_no_quarantine(offline_client, monkeypatch, drained
     quarantined_names = offline_client.cancel_drain(["a", *drained_names])
     assert uncordon_workers.call_args_list == [mock.call([name]) for name in drained_names]
     assert quarantined_names == ["a"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The status and the cancel are two requests")
+def test_cancelled_drain_ends_no_quarantine_that_starts_meanwhile(offline_client, monkeypatch):
+    quarantined_names = set()
+
+    def get_status():
+        quarantined_names.add("a")
+        return SimpleNamespace(workers=[SimpleNamespace(name="a", is_quarantined=False)])
+
+    monkeypatch.setattr(offline_client, "get_status", get_status)
+    monkeypatch.setattr(offline_client, "uncordon_workers", quarantined_names.difference_update)
+    offline_client.cancel_drain(["a"])
+    assert quarantined_names == {"a"}
