@@ -584,6 +584,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`history carry-over` named the wrong rolled-back steps](bugs/carry-over-names-wrong-rolled-back-steps.md)
 - [A replay by revision could not pass a rollback to an earlier revision](bugs/replay-by-revision-stops-at-rollback.md)
 - [`history carry-over` took a renumbered batch for any producer's equal batch](bugs/carry-over-omits-equal-renumbered-batch.md)
+- [`history carry-over` repeated a retrained batch that 5548648 had carried over](bugs/carry-over-repeats-carried-retraining.md)
 - [Three answers that need data which no longer exists (open)](bugs/answers-that-need-deleted-records.md)
 - [`history carry-over` mixed the directories of two histories](bugs/carry-over-mixes-two-histories.md)
 - [`history carry-over` omitted the batches behind a damaged copy of the store](bugs/carry-over-damaged-store-copy.md)

@@ -495,3 +495,35 @@ def test_carry_over_names_the_rolled_back_steps_that_the_job_has(tmp_path, is_co
     own.commit_rollback(1, [*retrained_steps, 6], is_old_release=False)
     assert carry_over_batches(own, directories).rolled_back_steps == []
     assert list_numbers(own) == [1, *retrained_steps, 2]
+
+
+NO_RETRAINING_NAME = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the batch index has one producer key for all retrainings"
+)
+
+
+@pytest.mark.parametrize("is_trimmed", [False, pytest.param(True, marks=NO_RETRAINING_NAME)])
+@pytest.mark.parametrize("own_batch_count", [0, 3])
+def test_retrained_batch_that_an_earlier_release_carried_over_is_not_repeated(
+    tmp_path, own_batch_count, is_trimmed
+):
+    own = add_batches(JobModel("job"), [1])
+    other = own.fork_history(2)
+    other.append_batch(b"retrained", "a")
+    other.commit_step("skipped")
+    other.commit_rollback(1, [2], is_old_release=True)
+    other.commit_queue()
+    add_batches(own, range(own_batch_count), "b")
+    own.append_batch(b"retrained", other.records[-1].producer)  # Release 5548648 kept a free producer.
+    if is_trimmed:
+        add_batches(own, range(8), "c").write_index(tmp_path / "index")
+        own.first_step = log_format.get_segment_start(own.head)
+    assert carry_over_batches(own, [other.write_directory(tmp_path / "other")]).batch_count == 0
+
+
+def test_own_retraining_with_the_same_name_does_not_match_another_producers_batch(tmp_path):
+    own = add_batches(JobModel("job"), [1])
+    other = own.fork_history(2)
+    for job, producer in ((own, "a"), (other, "b")):
+        add_batches(job, [100], producer).commit_rollback(1, [2], is_old_release=True)
+    assert carry_over_batches(own, [other.write_directory(tmp_path / "other")]).batch_count == 1

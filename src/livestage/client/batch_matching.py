@@ -55,6 +55,8 @@ class BatchMatcher:
         """Those among them from common steps, by digest. The job can have retrained them too."""
         self._common_batches: set[tuple[bytes, bytes]] = set()
         """The digest and origin of the batches from common steps that a rollback has restored."""
+        self._carried_retrainings: set[tuple[bytes, str, int]] = set()
+        """The digest, producer and sequence number of the retrained batches that 5548648 carried over."""
         for record, is_submitted in batches:
             digest, origin = record.batch_digest, compute_origin(record.producer)
             self._own_counts[digest[:HASH_PREFIX_SIZE]] = Counter()
@@ -68,6 +70,10 @@ class BatchMatcher:
     def add_own_batch(self, batch_digest: bytes, producer_key: bytes) -> None:
         if (counts := self._own_counts.get(batch_digest[:HASH_PREFIX_SIZE])) is not None:
             counts[producer_key] += 1
+
+    def add_carried_retraining(self, batch_digest: bytes, producer: str, sequence: int) -> None:
+        """Mark an own batch as retrained by another history, so that the job can lack its original."""
+        self._carried_retrainings.add((batch_digest, producer, sequence))
 
     def has_other_producer(self, record: BatchRecord) -> bool:
         """Return whether an own batch has the bytes of `record` and another origin."""
@@ -123,6 +129,8 @@ class BatchMatcher:
 
     def _list_retraining_key(self, record: BatchRecord) -> list[bytes]:
         """The original of a retrained batch can also be a common step that both logs have trimmed."""
+        if (record.batch_digest, record.producer, record.sequence) in self._carried_retrainings:
+            return [_RETRAIN_KEY]
         if is_retrained(record):
             return [] if self._original_counts[record.batch_digest] else [_RETRAIN_KEY]
         is_common = (record.batch_digest, compute_origin(record.producer)) in self._common_batches

@@ -206,6 +206,16 @@ def _list_missing_batches(
         matcher.add_own_batch(record.batch_digest, compute_producer_key(record.producer))
     for row in trimmed_rows:
         matcher.add_own_batch(row.batch_digest, row.producer_key)
+
+    @functools.cache
+    def is_foreign_retraining(producer: str) -> bool:
+        """Return whether `producer` names a rollback step that is none in the job's log."""
+        suffix = producer.removeprefix(RETRAIN_PREFIX)
+        if suffix == producer or not suffix.isdecimal() or int(suffix) < own_steps.start:
+            return False
+        record = find_own_record(int(suffix)) if int(suffix) <= head else None
+        return record is None or record.spec.rollback is None
+
     carried_counts, carried_digests = Counter[str](), set[str]()
     step, own_commits = max(base_step + 1, own_steps.start), []
     while step <= head:
@@ -215,6 +225,9 @@ def _list_missing_batches(
             if is_carried_over(commit.producer):
                 carried_counts[commit.producer] += 1
                 carried_digests.add(commit.batch_digest)
+            elif is_foreign_retraining(commit.producer):
+                digest = bytes.fromhex(commit.batch_digest)
+                matcher.add_carried_retraining(digest, commit.producer, commit.sequence)
         step += len(commits)
         own_commits += commits
     result.rolled_back_steps += list_rolled_back_steps(
