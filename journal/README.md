@@ -143,6 +143,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A drain stopped a sharded job in which a holder reached only the leaver](bugs/blocked-drain-stops-sharded-job.md)
 - [A leader with a full or refilling disk blocked `recover`](bugs/full-leader-disk.md)
 - [A leader with a hung disk answered no read of the log](bugs/hung-leader-disk.md)
+- [A leader with a hung disk reports steps that its peers have trimmed](bugs/hung-leader-reports-trimmed-steps.md)
 - [A leader served steps of another history from a peer, and downloaded too much](bugs/peer-log-reads-unverified.md)
 - [A repair or a refill copied steps of another history](bugs/log-repaired-from-another-history.md)
 - [A damaged spool file hid an unavailable step](bugs/damaged-spool-counts-as-available.md)
