@@ -222,6 +222,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`tensorboard --every` stopped after a full disk](bugs/tensorboard-stops-after-full-disk.md)
 - [A revoked worker kept a warning](bugs/revoked-worker-keeps-warning.md)
 - [A coordinator's memory grew with each step](bugs/coordinator-memory-grows.md)
+- [A drain after an export waits for a checkpoint (open)](bugs/drain-after-export-waits-for-checkpoint.md)
+- [A wait for a witness was no stall](bugs/witness-wait-is-no-stall.md)
+- [A full disk beside another fault exceeds 30 s (open)](bugs/full-disk-beside-another-fault.md)
 - [A lagging survivor on a read-only disk was never copied](bugs/restarted-lagging-survivor-with-read-only-disk.md)
 - [A layer that only masked rows used lost its momentum and decay](bugs/masked-microbatch-skips-parameter-update.md)
 - [A leader that no worker heard kept its lease](bugs/leader-without-witness-keeps-lease.md)

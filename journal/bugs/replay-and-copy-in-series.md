@@ -8,4 +8,4 @@
 - **Undone attempt (e791d19):** reserving 13 s for the copy left 3 s of compute between checkpoints, and cut the outage from 34.8 to 27.3 s.
   The independent test of that fix found holders writing for 97 to 99% of the time instead of 30%, on disks scaled to 150 MB/s. A drain one step after
   an export then stalled for 4.8 s, and for 8.7 s at 100 MB/s. That needs no fault, so it was worse than this bug.
-  By the code, `Checkpointer._has_yielded` allows that stall with the longer interval too, if the export meets a write. Two runs did not show it.
+  With the longer interval, [that stall](drain-after-export-waits-for-checkpoint.md) remains for an export that meets a write.

@@ -392,3 +392,14 @@ def test_old_fleet_starts_no_second_history(fleet: StoppedFleet) -> None:
     fleet.boot_nodes([*fleet.cluster.coordinators[:2], *(nodes[0] for nodes in fleet.holders)], "old", True)
     fleet.simulation.scheduler.run_for(30)
     assert fleet.get_status() is None
+
+
+def test_wait_for_a_witness_counts_as_a_stall(fleet: StoppedFleet) -> None:
+    fleet.boot_nodes(fleet.cluster.coordinators + fleet.cluster.workers, "current")
+    fleet.get_leader()
+    (scheduler := fleet.simulation.scheduler).run_for(20)
+    fleet.stop_nodes(fleet.cluster.workers)
+    start_time = scheduler.now
+    fleet.submit_batch("next")
+    assert scheduler.now - start_time > 1
+    assert fleet.get_status().step_wait_s == pytest.approx(scheduler.now - start_time, abs=0.3)

@@ -25,7 +25,9 @@ class StepTimer:
         now = self._context.get_time()
         if node is None or not node.has_caught_up:
             self._catch_up_time = now
-        has_batch = node is not None and node.copy.confirmed.tail > node.log.head
+        has_batch = node is not None and (
+            max(node.copy.confirmed.tail, node.witnesses.get_awaited_tail()) > node.log.head
+        )
         if node is None or not has_batch or (node.leader is not None and not is_step_due(node.leader)):
             self.restart_wait()
         elif (

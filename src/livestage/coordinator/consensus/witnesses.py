@@ -138,6 +138,10 @@ class Witnesses:
         """Return the seconds for which a transaction has waited for its witness, or 0."""
         return 0.0 if self._waiter is None else self._context.get_time() - self._wait_start_time
 
+    def get_awaited_tail(self) -> int:
+        """Return the last step with a batch in the transaction that waits for its witness, or 0."""
+        return 0 if self._waiter is None else self._waiter[0].tail
+
     def describe_stalled_wait(self) -> str | None:
         if self.get_wait_duration() < TIMEOUTS.demotion_s or not (workers := self._list_pending_workers()):
             return None
