@@ -7,3 +7,4 @@
 - **Open:** a numeric selector still halts. Accepting numbers would disable the guard for every model with a key such as `lr_scale`.
 - **Test:** `test_loss_sets_the_rate_of_selected_groups`.
 - **Cost:** as with names, a loss that ignores the Boolean and changes every group is not detected.
+- **A regression of this fix,** found by `test_random_settings`: it read `param_groups`, which a wrapper can lack. It now gets the stage's own list of groups.

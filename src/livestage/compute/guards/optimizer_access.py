@@ -1,8 +1,9 @@
 """Finds model code that uses the optimizer outside its step."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from types import FunctionType, MethodType
+from typing import Any
 
 import torch
 from torch import nn
@@ -47,30 +48,26 @@ def can_passes_read_state(
     )
 
 
-def _has_group_selector(optimizer: torch.optim.Optimizer) -> bool:
+def _has_group_selector(groups: Sequence[dict[str, Any]], optimizer: object) -> bool:
     """A string, or a Boolean that is not in `optimizer.defaults`, may select only this stage's groups."""
     defaults = getattr(optimizer, "defaults", None)  # A wrapper may have none.
     return any(
         isinstance(value, str) or (isinstance(value, bool) and key not in (defaults or group))
-        for group in optimizer.param_groups
+        for group in groups
         for key, value in group.items()
     )
 
 
 @contextlib.contextmanager
-def refuse_group_changes(optimizer: torch.optim.Optimizer | None) -> Iterator[None]:
-    """Refuse a change of all groups of `optimizer`, unless one of them has a selector."""
-    if optimizer is None:
-        yield
-        return
-    groups = optimizer.param_groups
+def refuse_group_changes(groups: Sequence[dict[str, Any]], optimizer: object) -> Iterator[None]:
+    """Refuse a change of all `groups`, unless one has a selector. `optimizer` may be a wrapper."""
     previous = list(map(dict, groups))
     yield
     for key in previous[0] if previous else ():
         if all(
             isinstance(value := group.get(key), int | float) and key in old and value != old[key]
             for group, old in zip(groups, previous, strict=False)
-        ) and not _has_group_selector(optimizer):
+        ) and not _has_group_selector(groups, optimizer):
             raise InvalidInputError(
                 f"compute_loss changes {key!r} of the groups, but each stage has its own optimizer; "
                 "scale the loss instead, or use a scheduler"

@@ -377,7 +377,8 @@ class StepPasses:
     def _call_loss(self, output: Any, batch: dict[str, torch.Tensor]) -> torch.Tensor:
         inputs = (leaf for item in self._microbatches.values() for leaf in item.inputs if leaf is not None)
         is_checked = self.is_checked and any(leaf.requires_grad for leaf in inputs)
-        with refuse_group_changes(self._stage.state.optimizer.optimizer if is_checked else None):
+        optimizer = self._stage.state.optimizer
+        with refuse_group_changes(optimizer.groups if is_checked else (), optimizer.optimizer):
             return compute_scalar_loss(self._stage.model, output, batch)
 
     def _add_weighted_loss(self, microbatch: _Microbatch, weight: float) -> None:
