@@ -14,3 +14,5 @@
 - **Cost:** a program that looks for the producer `carried-over` must compare the prefix. Each renumbered producer takes one more of a job's 4,096 producers.
 - **Open:** steps that release 5548648 renumbered. If the numbers of `a` and `b` were both taken, it made the same requests for a batch of either, so the job's state is the same.
   A history with that batch of `b` then needs one submission in the first case and none in the second: `test_carry_over_submits_a_batch_that_equals_one_that_an_earlier_release_renumbered`.
+- **Later:** that omission was silent, with "The job now has every batch". The command now names each step that it matched without a first producer, and omits that sentence:
+  `test_carry_over_names_the_steps_that_match_a_batch_without_a_first_producer`. The exit code stays 0, since a repeat after an upgrade gives the same matches, and those are right.

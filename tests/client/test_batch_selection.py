@@ -497,28 +497,70 @@ def test_carry_over_names_the_rolled_back_steps_that_the_job_has(tmp_path, is_co
     assert list_numbers(own) == [1, *retrained_steps, 2]
 
 
-NO_RETRAINING_NAME = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the batch index has one producer key for all retrainings"
-)
+def retrain_skipped_batch(job, payload):
+    job.append_batch(payload, "a")
+    job.commit_step("skipped")
+    job.commit_rollback(job.head - 1, [job.head], is_old_release=True)
+    job.commit_queue()
+    return job
 
 
-@pytest.mark.parametrize("is_trimmed", [False, pytest.param(True, marks=NO_RETRAINING_NAME)])
+def trim_indexed_log(job, directory):
+    add_batches(job, range(20, 28), "c").write_index(directory)
+    job.first_step = log_format.get_segment_start(job.head)
+
+
+@pytest.mark.parametrize("is_trimmed", [False, True])
 @pytest.mark.parametrize("own_batch_count", [0, 3])
 def test_retrained_batch_that_an_earlier_release_carried_over_is_not_repeated(
     tmp_path, own_batch_count, is_trimmed
 ):
     own = add_batches(JobModel("job"), [1])
-    other = own.fork_history(2)
-    other.append_batch(b"retrained", "a")
-    other.commit_step("skipped")
-    other.commit_rollback(1, [2], is_old_release=True)
-    other.commit_queue()
+    other = retrain_skipped_batch(own.fork_history(2), b"retrained")
     add_batches(own, range(own_batch_count), "b")
     own.append_batch(b"retrained", other.records[-1].producer)  # Release 5548648 kept a free producer.
     if is_trimmed:
-        add_batches(own, range(8), "c").write_index(tmp_path / "index")
-        own.first_step = log_format.get_segment_start(own.head)
+        trim_indexed_log(own, tmp_path / "index")
     assert carry_over_batches(own, [other.write_directory(tmp_path / "other")]).batch_count == 0
+
+
+@pytest.mark.parametrize("is_trimmed", [False, True])
+def test_carried_retraining_is_not_repeated_beside_an_own_rollback_of_that_step(tmp_path, is_trimmed):
+    own = add_batches(JobModel("job"), range(1, 10))
+    other = retrain_skipped_batch(own.fork_history(2), b"100")
+    add_batches(own, [50]).commit_rollback(9, [], is_old_release=True)
+    own.append_batch(b"100", other.records[-1].producer)
+    add_batches(own, [100], "b")  # A later batch is no original.
+    if is_trimmed:
+        trim_indexed_log(own, tmp_path / "index")
+        other.first_step = 9
+    result = carry_over_batches(own, [other.write_directory(tmp_path / "other")])
+    assert (result.batch_count, result.assumed_steps) == (0, [other.head])
+
+
+COMMON_ORIGINAL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the batch index has one producer key for all retrainings"
+)
+
+
+@pytest.mark.parametrize("is_carried", [False, pytest.param(True, marks=COMMON_ORIGINAL)])
+def test_trimmed_retraining_that_equals_an_earlier_step_matches_only_if_carried_over(tmp_path, is_carried):
+    own = add_batches(JobModel("job"), [1, 100], "b")
+    other = retrain_skipped_batch(own.fork_history(2), b"100")
+    own.commit_rollback(*((2, []) if is_carried else (1, [2])), is_old_release=True)
+    if is_carried:
+        own.append_batch(b"100", other.records[-1].producer)
+    trim_indexed_log(own, tmp_path / "index")
+    result = carry_over_batches(own, [other.write_directory(tmp_path / "other")])
+    assert (result.batch_count, result.duplicate_steps) == ((0, []) if is_carried else (1, [other.head]))
+
+
+def test_carry_over_names_the_steps_that_match_a_batch_without_a_first_producer(tmp_path):
+    own = add_batches(JobModel("job"), [1])
+    directory = add_batches(own.fork_history(2), [3, 100, 101], "b").write_directory(tmp_path / "other")
+    add_batches(add_batches(own, [3], "b"), [100], "carried-over")
+    results = [carry_over_batches(own, [directory]) for _ in range(2)]
+    assert [(result.batch_count, result.assumed_steps) for result in results] == [(1, [3]), (0, [3])]
 
 
 def test_own_retraining_with_the_same_name_does_not_match_another_producers_batch(tmp_path):

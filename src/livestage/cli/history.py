@@ -77,7 +77,8 @@ def carry_over_history(
     if is_json:
         print_json({"batch_count": result.batch_count})
     else:
-        summary = "" if result.losses else " The job now has every batch of those directories."
+        is_uncertain = result.losses or result.assumed_steps
+        summary = "" if is_uncertain else " The job now has every batch of those directories."
         print(f"Submitted {result.batch_count} batches.{summary}")
     if result.rolled_back_steps:
         print(
@@ -91,6 +92,14 @@ def carry_over_history(
             f"The abandoned history's batches of {describe_steps(result.duplicate_steps)} were submitted "
             "although this job has the same bytes under another producer, so it trains on both. If they "
             "are the same data, run `livestage rollback` with --retrain for the other steps.",
+            file=sys.stderr,
+        )
+    if result.assumed_steps:
+        print(
+            f"The abandoned history's batches of {describe_step_ranges(result.assumed_steps)} were not "
+            "submitted, because this job has the same bytes and no first producer is recorded for one of the "
+            "two. That is correct if an earlier carry-over of this history submitted them. If they are other "
+            "data, keep the directories and feed that data again.",
             file=sys.stderr,
         )
     for loss in result.losses:

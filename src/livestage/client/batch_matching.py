@@ -57,6 +57,8 @@ class BatchMatcher:
         """The digest and origin of the batches from common steps that a rollback has restored."""
         self._carried_retrainings: set[tuple[bytes, str, int]] = set()
         """The digest, producer and sequence number of the retrained batches that 5548648 carried over."""
+        self.assumed_batches: set[BatchRecord] = set()
+        """Those that `find_unmatched_batches` last matched although one of the two origins is unknown."""
         for record, is_submitted in batches:
             digest, origin = record.batch_digest, compute_origin(record.producer)
             self._own_counts[digest[:HASH_PREFIX_SIZE]] = Counter()
@@ -83,6 +85,7 @@ class BatchMatcher:
     def find_unmatched_batches(self, records: Iterable[BatchRecord]) -> dict[BatchRecord, bytes]:
         """Return the origin of each of `records` that the job lacks. Each own batch matches once."""
         unmatched = dict.fromkeys(records)
+        all_records = set(unmatched)
         free_counts, limits = copy.deepcopy((self._own_counts, self._original_counts))
         for digest, count in self._common_counts.items():
             limits[digest][_RETRAIN_KEY] = count
@@ -103,9 +106,11 @@ class BatchMatcher:
                 if consume_key(record, [origin, compute_carried_key(origin)]):
                     limits[record.batch_digest][origin] -= 1
                     break
+        self.assumed_batches = set(filter(self._is_carried_retraining, all_records - unmatched.keys()))
         for list_keys in (self._list_keys_of_unknown_origin, _list_unknown_key):
             for record in list(unmatched):
-                consume_key(record, list_keys(record))
+                if consume_key(record, list_keys(record)):
+                    self.assumed_batches.add(record)
         return {record: self._assign_origin(record, limits[record.batch_digest]) for record in unmatched}
 
     def _assign_origin(self, record: BatchRecord, limits: Counter[bytes]) -> bytes:
@@ -127,9 +132,12 @@ class BatchMatcher:
             return self._common_step is None or _UNKNOWN_KEY in origins or is_original_lost
         return compute_origin(record.producer) == _UNKNOWN_KEY
 
+    def _is_carried_retraining(self, record: BatchRecord) -> bool:
+        return (record.batch_digest, record.producer, record.sequence) in self._carried_retrainings
+
     def _list_retraining_key(self, record: BatchRecord) -> list[bytes]:
         """The original of a retrained batch can also be a common step that both logs have trimmed."""
-        if (record.batch_digest, record.producer, record.sequence) in self._carried_retrainings:
+        if self._is_carried_retraining(record):
             return [_RETRAIN_KEY]
         if is_retrained(record):
             return [] if self._original_counts[record.batch_digest] else [_RETRAIN_KEY]

@@ -3,7 +3,7 @@
 import functools
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -36,7 +36,8 @@ from livestage.client.stopped_job import StoppedJob, group_by_history
 from livestage.client.trimmed_steps import iterate_trimmed_steps
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.records import ROLLBACK_PRODUCER, BatchRecord, CommitRecord
-from livestage.storage.batch_index import RETRAIN_PREFIX, IndexRow, compute_producer_key
+from livestage.protocol.status import CommitSummary
+from livestage.storage.batch_index import HASH_PREFIX_SIZE, RETRAIN_PREFIX, IndexRow, compute_producer_key
 
 POLL_INTERVAL_S = 0.05
 
@@ -52,6 +53,8 @@ class CarryOverResult:
     """Steps whose updates the job has, and that an abandoned history rolled back."""
     duplicate_steps: list[int] = field(default_factory=list)
     """Abandoned steps that were submitted, and whose bytes the job also has under another producer."""
+    assumed_steps: list[int] = field(default_factory=list)
+    """Abandoned steps that were omitted for an equal batch, although a first producer is unknown."""
 
 
 def carry_over_batches(
@@ -256,6 +259,16 @@ def _list_missing_batches(
         if is_counted and (common_step is not None or is_taken(record) or _is_renumbered(record))
     )
     origins = matcher.find_unmatched_batches(comparable)
+    retrainings = _find_equal_retrainings(filter(is_retrained, origins), trimmed_rows, own_commits)
+    # A retraining of the job's own has an earlier step with its bytes. Any other was carried over.
+    digests = {_get_digest_prefix(record) for record, has_original in retrainings.items() if not has_original}
+    if digests and common_step is not None:
+        digests = _remove_common_digests(client, digests, common_step, find_record, own_first)
+        for record, has_original in retrainings.items():
+            if not has_original and _get_digest_prefix(record) in digests:
+                matcher.add_carried_retraining(record.batch_digest, record.producer, record.sequence)
+        origins = matcher.find_unmatched_batches(comparable)
+    result.assumed_steps += [record.step for record in comparable if record in matcher.assumed_batches]
     batches, unknown_steps = [], []
     for record, is_counted in selection.batches:
         is_missing = is_counted and (record in origins or record not in comparable)
@@ -268,7 +281,61 @@ def _list_missing_batches(
             f"the job's log is trimmed to step {own_steps.start}, so it does not show whether it has the "
             f"batches of the abandoned history's {describe_steps(unknown_steps)}"
         )
-    return batches, origins, {record for record, _ in batches if matcher.has_other_producer(record)}
+    duplicates = {record for record, _ in batches if matcher.has_other_producer(record)}
+    return batches, origins, duplicates | retrainings.keys()
+
+
+def _get_digest_prefix(record: BatchRecord) -> bytes:
+    return record.batch_digest[:HASH_PREFIX_SIZE]
+
+
+def _find_equal_retrainings(
+    records: Iterable[BatchRecord], trimmed_rows: Sequence[IndexRow], commits: Sequence[CommitSummary]
+) -> dict[BatchRecord, bool]:
+    """Select the retrained `records` that release 5548648 can have carried over with their producers.
+
+    Each maps to whether an earlier one of the job's steps can be the original of the equal retrained step.
+    `trimmed_rows` has the newest step first, and no producer names or sequence numbers.
+    """
+    retrain_key = compute_producer_key(RETRAIN_PREFIX)
+    digests: set[bytes] = set()
+    has_original: dict[bytes | tuple[bytes, str, int], bool] = {}
+    for row in reversed(trimmed_rows):
+        if row.producer_key == retrain_key:
+            has_original.setdefault(row.batch_digest, row.batch_digest in digests)
+        digests.add(row.batch_digest)
+    for commit in commits:
+        digest = bytes.fromhex(commit.batch_digest)[:HASH_PREFIX_SIZE]
+        if commit.producer.startswith(RETRAIN_PREFIX):
+            has_original[digest, commit.producer, commit.sequence] = digest in digests
+        digests.add(digest)
+    selected = {}
+    for record in records:
+        digest = _get_digest_prefix(record)
+        for key in ((digest, record.producer, record.sequence), digest):
+            if key in has_original:
+                selected[record] = has_original[key]
+    return selected
+
+
+def _remove_common_digests(
+    client: ApiClient,
+    digests: set[bytes],
+    common_step: int,
+    find_record: _RecordFinder,
+    own_first: CommitRecord | None,
+) -> set[bytes]:
+    """Return those of the digest prefixes that no step up to `common_step` has, or none if one is unknown."""
+    step, digests = common_step, set(digests)
+    while digests and step > 0 and (record := find_record(step)) is not None:
+        digests.discard(_get_digest_prefix(record.batch))
+        step -= 1
+    if digests and step > 0 and own_first is not None:
+        for row in iterate_trimmed_steps(client, own_first):
+            if row.step == step:
+                digests.discard(row.batch_digest)
+                step -= 1
+    return set() if step else digests
 
 
 def _list_common_originals(
