@@ -1,19 +1,27 @@
 """What the leader tells a producer about a step behind the trim."""
 
+import asyncio
+import random
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 
+from livestage.coordinator.api.trimmed_batches import find_trimmed_step
+from livestage.coordinator.errors import SequenceConflictError, TrimmedBatchError
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.inheritance import create_inherited_batch
+from livestage.storage import log_format
 from livestage.storage.files import write_file_atomically
+from tests.client.job_model import JobModel
+from tests.client.test_batch_selection import use_fast_files  # noqa: F401
 from tests.coordinator.calls import call_method, wait_until
 from tests.coordinator.test_trim_requests import request_trim
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.simulation import create_simulation
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a trim deletes the record of the step")
-@pytest.mark.parametrize("method", ["read_commits", "submit_batch"])
-def test_trimmed_step_is_reported_as_committed(method):
+def test_repeat_of_a_trimmed_batch_is_passed_to_the_search_of_the_index():
     with create_simulation() as simulation:
         simulation.warm_up()
         step = 12 + simulation.settings.trim_margin_steps
@@ -28,8 +36,54 @@ def test_trimmed_step_is_reported_as_committed(method):
             leader.disk, "log/base.safetensors", [len(header).to_bytes(8, "little"), header]
         )
         assert call_method(simulation, "trim_log") == 9
-        leader.process.machine.node.log.records.pop(1)
-        arguments = (1, 1) if method == "read_commits" else ("p0", 1, simulation.batches.get_payload(1), 1)
-        if isinstance(result := call_method(simulation, method, *arguments), InvalidInputError):
-            raise result
-        assert (result[0].step if method == "read_commits" else result) == 1
+        batch = leader.process.machine.node.log.records.pop(1).batch
+        error = call_method(simulation, "submit_batch", "p0", 1, simulation.batches.get_payload(1), 1)
+        assert isinstance(error, TrimmedBatchError) and "was accepted" in str(error)
+        assert (error.sequence, error.batch_digest) == (1, batch.batch_digest)
+        assert error.last_sequence == call_method(simulation, "get_producer_sequence", "p0")
+        assert error.later_batch.producer == "p0" and error.later_batch.sequence > 1
+
+
+def repeat_batch(job, directory, record, batch_digest):
+    coordinator = SimpleNamespace(
+        get_head=lambda: job.head,
+        get_first_log_step=lambda: job.first_step,
+        read_commits=lambda first_step, last_step, done: done(job.commits[first_step - 1 : last_step][:3]),
+        confirm_leadership=lambda done: done(None),
+    )
+    last = job.producers[record.producer]
+    later_batch = next((item for item in job.records[job.head :] if item.producer == last.producer), last)
+    inherited = job.get_inherited_producer(last.producer)
+    error = TrimmedBatchError(record.sequence, batch_digest, later_batch, last.sequence, inherited)
+    return asyncio.run(find_trimmed_step(coordinator, directory, error))
+
+
+def test_repeat_of_a_trimmed_batch_gets_its_step_or_a_conflict(tmp_path):
+    for seed in range(20):
+        generator, job = random.Random(seed), JobModel("job")
+        for _ in range(30):
+            producer = generator.choice("aabbcde")
+            if generator.random() < 0.2:
+                job.producers[producer] = create_inherited_batch(
+                    producer, job.get_last_sequence(producer) + 2
+                )
+            else:
+                job.append_batch(b"%d" % generator.randrange(3), producer)
+        for _ in range(generator.randint(9, len(job.records))):
+            job.commit_step()
+        directory = job.write_index(tmp_path / str(seed)).parent
+        job.first_step = log_format.get_segment_start(generator.randint(5, job.head))
+        for record in set(job.records[: job.first_step - 1]) - set(job.producers.values()):
+            assert repeat_batch(job, directory, record, record.batch_digest) == record.step, seed
+            with pytest.raises(SequenceConflictError, match=f"for step {record.step} with"):
+                repeat_batch(job, directory, record, bytes(32))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the leader has no digest to compare with")
+def test_repeat_of_a_trimmed_batch_gets_its_step_without_an_index(tmp_path):
+    job = JobModel("job")
+    for number in range(8):
+        job.append_batch(b"%d" % number, "a")
+    job.commit_queue()
+    job.first_step = 5
+    assert repeat_batch(job, tmp_path, job.records[0], job.records[0].batch_digest) == 1

@@ -10,6 +10,7 @@ from safetensors.torch import save_file
 from livestage.client import AccessDeniedError, BackpressureError, Client, ConflictError, UnavailableError
 from livestage.client.trimmed_steps import iterate_trimmed_steps
 from livestage.protocol.config_files import load_config, save_config
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import Role
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.status import HaltReason, JobState
@@ -97,6 +98,15 @@ def test_trimmed_log_verifies_replays_and_reaches_an_empty_coordinator(tmp_path)
 
         assert read_json("log", "trim", snapshot, cluster=cluster) == {"first_step": 257}
         snapshot.unlink()
+        for step in (1, 256, 257):
+            assert client.submit_batch(create_batch(step), "test", step) == step
+            assert client.wait_for_commit(step).step == step
+            with pytest.raises(ConflictError, match=f"step {step} with a different batch"):
+                client.submit_batch(create_batch(0), "test", step)
+        with pytest.raises(InvalidInputError, match="step 1 is committed, but its loss is trimmed"):
+            _ = client.wait_for_commit(1).loss
+        with pytest.raises(InvalidInputError, match="first_step"):
+            client.wait_for_commit(0)
         leader = cluster.get_leader()
         cluster.kill_node(leader)
         cluster.start_node(leader, disk="empty")

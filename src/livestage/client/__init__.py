@@ -1,5 +1,6 @@
 """Submit, status, drain and export. This package imports no PyTorch."""
 
+from livestage.client.api_client import TrimmedCommit
 from livestage.client.client import Client
 from livestage.client.errors import (
     AccessDeniedError,
@@ -14,6 +15,7 @@ __all__ = [
     "BackpressureError",
     "Client",
     "ConflictError",
+    "TrimmedCommit",
     "UnavailableError",
     "WaitTimeoutError",
 ]

@@ -4,8 +4,9 @@ import numbers
 import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, NoReturn, Self, TypeVar
 
 import msgspec
 from urllib3 import BaseHTTPResponse
@@ -33,6 +34,18 @@ DEFAULT_TIMEOUT_S = 30.0
 DEFAULT_DRAIN_DEADLINE_S = 60.0
 LONG_POLL_S = 2.0
 DRAIN_POLL_INTERVAL_S = 0.1
+
+
+@dataclass(frozen=True)
+class TrimmedCommit:
+    """A committed step whose record is trimmed. The other fields of `CommitSummary` are unknown."""
+
+    step: int
+
+    def __getattr__(self, name: str) -> NoReturn:
+        if name != "step" and name in CommitSummary.__struct_fields__:
+            raise InvalidInputError(f"step {self.step} is committed, but its {name} is trimmed from the log")
+        raise AttributeError(name)
 
 
 def _convert_scalar(value: object) -> int | float | str:
@@ -135,10 +148,15 @@ class ApiClient:
         timeout_s = None if self.timeout_s is None else self.timeout_s + wait_s
         return self._poll_commits(first_step, limit, compute_deadline(wait_s), compute_deadline(timeout_s))
 
-    def wait_for_commit(self, step: int, timeout_s: float | None = None) -> CommitSummary:
+    def wait_for_commit(self, step: int, timeout_s: float | None = None) -> CommitSummary | TrimmedCommit:
         """Return the commit of `step`. Raise `WaitTimeoutError` if it does not exist within `timeout_s`."""
         deadline = compute_deadline(timeout_s)
-        commits = self._poll_commits(step, 1, deadline, deadline)
+        try:
+            commits = self._poll_commits(step, 1, deadline, deadline)
+        except InvalidInputError:
+            if step not in range(1, self._call("GET", "/v1/log", api.LogInfo, deadline=deadline).first_step):
+                raise
+            return TrimmedCommit(int(step))
         if not commits:
             raise WaitTimeoutError(f"step {step} was not committed within timeout_s={timeout_s}")
         return commits[0]

@@ -1,9 +1,12 @@
 """Why a coordinator refuses an operator's request. A malformed request gets `InvalidInputError`."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import TypeAlias, TypeVar
 
-from livestage.protocol.errors import LivestageError
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.inheritance import InheritedProducer
+from livestage.protocol.records import BatchRecord
 
 T = TypeVar("T")
 ResultCallback: TypeAlias = Callable[[T | LivestageError], None]
@@ -36,3 +39,25 @@ class SequenceConflictError(ConflictError):
     def __init__(self, message: str, last_sequence: int) -> None:
         super().__init__(message)
         self.last_sequence = last_sequence
+
+
+class TrimmedStepError(InvalidInputError):
+    """The search for a batch has reached the start of a trimmed log."""
+
+
+@dataclass(eq=False)
+class TrimmedBatchError(InvalidInputError):
+    """A repeated batch's step is trimmed. The fields are what a search of the batch index needs."""
+
+    sequence: int
+    batch_digest: bytes
+    later_batch: BatchRecord
+    """The producer's first uncommitted batch, or else its last one, which has step 0 if it is inherited."""
+    last_sequence: int
+    inherited: InheritedProducer
+
+    def __str__(self) -> str:
+        return (
+            f"sequence {self.sequence} of producer {self.later_batch.producer!r} was accepted, but its step "
+            "is trimmed from the log and not in the leader's batch index, so the batch was not compared"
+        )

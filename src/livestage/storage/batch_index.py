@@ -5,6 +5,7 @@ Each segment has a block at a fixed offset. A block that is absent or damaged fa
 
 import contextlib
 import struct
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from livestage.protocol.digests import DIGEST_SIZE, compute_digest
@@ -73,6 +74,25 @@ def read_block(file_system: FileSystem, first_step: int) -> bytes:
         if (offset := _get_block_offset(first_step)) < file_system.get_size(BATCH_INDEX_FILE):
             return bytes(file_system.read(BATCH_INDEX_FILE, offset, _get_block_size()))
     return b""
+
+
+def iterate_indexed_steps(
+    first_record: CommitRecord, read_copies: Callable[[int], Iterable[bytes]]
+) -> Iterator[IndexRow]:
+    """Yield the steps before `first_record`, the newest first, until no copy of a block is of its history.
+
+    `first_record` starts a segment. `read_copies` takes the first step of a block.
+    """
+    last_step, last_hash = first_record.step - 1, first_record.previous_hash
+    while last_step > 0:
+        start = log_format.get_segment_start(last_step)
+        for data in read_copies(start):
+            if (block := decode_block(data, start)) and last_hash.startswith(block.rows[-1].record_hash):
+                break
+        else:
+            return
+        yield from reversed(block.rows)
+        last_step, last_hash = start - 1, block.previous_hash
 
 
 class BatchIndexWriter:

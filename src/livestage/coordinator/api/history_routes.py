@@ -87,7 +87,12 @@ class HistoryRoutes:
         stored = await _await_store(self._history.read_curve()) if first_step < first_log_step else []
         trimmed = select_trimmed_points(stored, first_step, first_log_step)
         first_step = trimmed[0].step if trimmed else max(first_step, first_log_step)
-        points = await self._curve.read_points(first_step, self._coordinator.get_head(), trimmed)
+        try:
+            points = await self._curve.read_points(first_step, self._coordinator.get_head(), trimmed)
+        except InvalidInputError as error:
+            if self._coordinator.get_first_log_step() == first_log_step:
+                raise
+            raise UnavailableError(f"the log was trimmed during the request: {error}") from None
         return create_json_response(points)
 
     async def _read_commits(self, first_step: int, last_step: int) -> list[CommitRecord]:

@@ -87,13 +87,13 @@ class LogRoutes:
             first_step, head = self._coordinator.get_first_local_log_step(), self._coordinator.get_head()
             for start in writer.list_pending_segments(first_step, head):
                 with contextlib.suppress(OSError, CorruptDataError):
-                    if not await _run_file_operation(writer.index_segment, start):
+                    if not await run_file_operation(writer.index_segment, start):
                         continue
                 await asyncio.sleep(_INDEX_PAUSE_S)
 
     async def _get_index_block(self, request: web.Request) -> web.Response:
         step = parse_query(request, _StepQuery).step
-        return create_msgpack_response(await _run_file_operation(read_block, self._file_system, step))
+        return create_msgpack_response(await run_file_operation(read_block, self._file_system, step))
 
     def _read_base_step(self) -> int | None:
         try:
@@ -110,7 +110,7 @@ class LogRoutes:
             has_fallback = can_read_peers and (base_step is not None or first_step == 1)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(TIMEOUTS.silence_s if has_fallback else None):
-                    base_step = await _run_file_operation(self._read_base_step)
+                    base_step = await run_file_operation(self._read_base_step)
         return create_json_response(api.LogInfo(first_step, coordinator.get_head(), base_step))
 
     async def _get_entries(self, request: web.Request) -> web.Response:
@@ -136,7 +136,7 @@ class LogRoutes:
         if self._upload_lock.locked():
             raise UnavailableError("another snapshot is being stored")
         async with self._upload_lock:
-            base_step = await _run_file_operation(self._read_base_step)
+            base_step = await run_file_operation(self._read_base_step)
             if base_step is not None and step < base_step:
                 raise InvalidInputError(
                     f"step = {step}: the log's base snapshot is newer, at step {base_step}"
@@ -154,7 +154,7 @@ class LogRoutes:
                 raise InvalidInputError(f"the snapshot was not stored: {error}") from None
             finally:
                 with contextlib.suppress(OSError):
-                    await _run_file_operation((self._directory / _UPLOAD_FILE).unlink)
+                    await run_file_operation((self._directory / _UPLOAD_FILE).unlink)
         return create_json_response(
             api.LogInfo(self._coordinator.get_first_local_log_step(), self._coordinator.get_head(), step)
         )
@@ -165,26 +165,26 @@ class LogRoutes:
         unsynced_bytes = 0
         with open_private_file(self._directory / _UPLOAD_FILE) as file:
             async for block in iterate_body(request, max_bytes):
-                unsynced_bytes += await _run_file_operation(file.write, block)
+                unsynced_bytes += await run_file_operation(file.write, block)
                 if unsynced_bytes >= _SYNC_INTERVAL_BYTES:
-                    await _run_file_operation(os.fdatasync, file.fileno())
+                    await run_file_operation(os.fdatasync, file.fileno())
                     unsynced_bytes = 0
 
 
-async def _run_file_operation(operation: Callable[..., T], *arguments: object) -> T:
+async def run_file_operation(operation: Callable[..., T], *arguments: object) -> T:
     return await asyncio.get_running_loop().run_in_executor(_FILE_EXECUTOR, operation, *arguments)
 
 
 async def _send_file(path: Path, request: web.Request) -> web.StreamResponse:
     try:
-        file = await _run_file_operation(lambda: path.open("rb"))
+        file = await run_file_operation(lambda: path.open("rb"))
     except FileNotFoundError:
         raise ApiError(api.ErrorCode.NOT_FOUND, f"this coordinator's log has no {path.name}") from None
     response = web.StreamResponse()
     with file, contextlib.suppress(ConnectionError):  # The client sees that the body is short.
         response.content_length = os.fstat(file.fileno()).st_size
         await response.prepare(request)
-        while block := await _run_file_operation(file.read, _BLOCK_BYTES):
+        while block := await run_file_operation(file.read, _BLOCK_BYTES):
             try:
                 repeat_authorization()
             except LivestageError:

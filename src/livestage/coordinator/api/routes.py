@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from functools import partial
+from pathlib import Path
 from typing import Annotated
 
 from aiohttp import web
@@ -24,9 +25,15 @@ from livestage.coordinator.api.http import (
 from livestage.coordinator.api.metrics import format_metrics
 from livestage.coordinator.api.observers import ChangeNotifier, StatusSampler
 from livestage.coordinator.api.probes import PROBE_INTERVAL_S, Probes
+from livestage.coordinator.api.trimmed_batches import find_trimmed_step
 from livestage.coordinator.consensus.peers import WORKER_TIMEOUT_S
 from livestage.coordinator.context import TICK_INTERVAL_S
-from livestage.coordinator.errors import BackpressureError, NotLeaderError, UnavailableError
+from livestage.coordinator.errors import (
+    BackpressureError,
+    NotLeaderError,
+    TrimmedBatchError,
+    UnavailableError,
+)
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.readiness import MAX_EVIDENCE_WAIT_S, PROBE_OVERDUE_S
 from livestage.coordinator.stop_safety import assess_stop
@@ -286,6 +293,8 @@ class ClusterRoutes:
                     query.producer, query.sequence, payload, row_count, done
                 )
             )
+        except TrimmedBatchError as error:
+            step = await find_trimmed_step(self._coordinator, Path(self._config.data_directory), error)
         finally:
             self._upload_bytes -= size
         return create_json_response(api.SubmitResponse(step))

@@ -18,6 +18,8 @@ from livestage.coordinator.errors import (
     ConflictError,
     ResultCallback,
     SequenceConflictError,
+    TrimmedBatchError,
+    TrimmedStepError,
     UnavailableError,
 )
 from livestage.coordinator.leader.push_window import PushWindow
@@ -60,6 +62,15 @@ class _Replication:
         if len(self.callbacks) > MAX_REQUESTS_PER_BATCH:
             message = f"no majority of coordinators has stored the batch of step {self.record.step} yet"
             self.callbacks.pop(0)(UnavailableError(message))
+
+
+def create_batch_conflict(
+    producer: str, sequence: int, step: int, last_sequence: int
+) -> SequenceConflictError:
+    return SequenceConflictError(
+        f"sequence {sequence} of producer {producer!r} was accepted for step {step} with a different batch",
+        last_sequence,
+    )
 
 
 class Sequencer:
@@ -354,18 +365,25 @@ class Sequencer:
         else:
             self._context.environment.send(name, FetchBatch(step, batch_digest))
 
+    def _create_trimmed_batch_error(
+        self, producer: str, sequence: int, batch_digest: bytes
+    ) -> TrimmedBatchError:
+        state, last = self._state, self._state.producers[producer]
+        queued = (state.batches[step] for step in range(state.head + 1, state.tail + 1))
+        later_batch = next((record for record in queued if record.producer == producer), last)
+        inherited = state.inherited_producers.get(producer, InheritedProducer())
+        return TrimmedBatchError(sequence, batch_digest, later_batch, last.sequence, inherited)
+
     def _handle_resubmission(
         self, last: BatchRecord, sequence: int, batch_digest: bytes, callback: ResultCallback[int]
     ) -> None:
         def answer(record: BatchRecord | LivestageError) -> None:
-            if isinstance(record, LivestageError):
+            if isinstance(record, TrimmedStepError):
+                callback(self._create_trimmed_batch_error(last.producer, sequence, batch_digest))
+            elif isinstance(record, LivestageError):
                 callback(record)
             elif record.batch_digest not in (batch_digest, b""):
-                message = (
-                    f"sequence {sequence} of producer {last.producer!r} was accepted for step {record.step} "
-                    "with a different batch"
-                )
-                callback(SequenceConflictError(message, last.sequence))
+                callback(create_batch_conflict(last.producer, sequence, record.step, last.sequence))
             else:
                 callback(record.step)
 

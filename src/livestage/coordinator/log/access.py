@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple, TypeVar
 
 from livestage.coordinator.context import Context
-from livestage.coordinator.errors import BackpressureError, ResultCallback, UnavailableError
+from livestage.coordinator.errors import BackpressureError, ResultCallback, TrimmedStepError, UnavailableError
 from livestage.protocol.environment import Lane
 from livestage.protocol.errors import InvalidInputError, LivestageError, check_invariant
 from livestage.protocol.inheritance import create_inherited_batch
@@ -51,6 +51,10 @@ def read_entry_range(writer: LogWriter, first_step: int, last_step: int) -> list
     return entries
 
 
+def create_trimmed_range_error(first_step: int, first_log_step: int) -> InvalidInputError:
+    return InvalidInputError(f"first_step is {first_step}, but the log starts at step {first_log_step}")
+
+
 class BatchQuery(NamedTuple):
     producer: str
     sequence: int
@@ -69,10 +73,7 @@ class BatchQuery(NamedTuple):
             if (record := find_record(step)) is None:
                 if step >= first_log_step:
                     return step
-                return InvalidInputError(
-                    f"sequence {self.sequence} of producer {self.producer!r} was accepted, "
-                    "too long ago to find its step"
-                )
+                return TrimmedStepError(f"step {step} is before the log's first step {first_log_step}")
             batch = record.batch
             if batch.producer == self.producer and batch.sequence == self.sequence:
                 return batch
@@ -210,9 +211,7 @@ class LogAccess:
         if first_step > min(last_step, self.head):
             callback([])
         elif first_step < self.first_step:
-            callback(
-                InvalidInputError(f"first_step is {first_step}, but the log starts at step {self.first_step}")
-            )
+            callback(create_trimmed_range_error(first_step, self.first_step))
         elif first_step > self.last_step:
             callback(UnavailableError(f"step {first_step} is not yet in the log of {self._context.name}"))
         else:

@@ -7,7 +7,7 @@ from typing import Any, Generic, TypeVar
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ResultCallback, UnavailableError
-from livestage.coordinator.log.access import BatchQuery, LogAccess
+from livestage.coordinator.log.access import BatchQuery, LogAccess, create_trimmed_range_error
 from livestage.coordinator.log.peer_log import PeerLog
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import MAX_COMMITS_PER_MESSAGE
@@ -27,7 +27,9 @@ SEARCH_TIMEOUT_S = TIMEOUTS.trend_s
 class _HedgedRead(Generic[T]):
     """Passes the first answer of the local log or a peer's to `callback`, or the local error if both fail."""
 
-    def __init__(self, read_from_peer: _Read[T], callback: ResultCallback[T]) -> None:
+    def __init__(self, read_from_peer: _Read[T], callback: ResultCallback[T], first_step: int | None) -> None:
+        self._first_step = first_step
+        """`None` for a search."""
         self._read_from_peer = read_from_peer
         self._callback: ResultCallback[T] | None = callback
         self._local_error: LivestageError | None = None
@@ -43,6 +45,10 @@ class _HedgedRead(Generic[T]):
         self.peer_read_count += 1
         self.has_peer_failed, self.is_reading_peer = False, True
         self._read_from_peer(self._handle_peer_result)
+
+    def reject_trimmed_step(self, first_log_step: int) -> None:
+        if self._first_step is not None and self._first_step < first_log_step:
+            self._finish_read(create_trimmed_range_error(self._first_step, first_log_step))
 
     def handle_local_result(self, result: T | LivestageError) -> None:
         if isinstance(result, UnavailableError | BackpressureError) and not self.has_peer_failed:
@@ -66,6 +72,15 @@ class _HedgedRead(Generic[T]):
             callback(result)
 
 
+def _find_first_step(ranges: list[tuple[int, int]]) -> int:
+    """Return where the newest gap-free part of `ranges` starts. Each has a last and a first step."""
+    step = max(ranges)[1]
+    for last_step, first_step in sorted(ranges, reverse=True):
+        if last_step + 1 >= step:
+            step = min(step, first_step)
+    return step
+
+
 class ReplicatedLogReader:
     """The methods take the arguments of those of `LogAccess`."""
 
@@ -77,6 +92,8 @@ class ReplicatedLogReader:
         """Of the reads that wait for the local disk, the oldest first."""
         self._searches: dict[tuple[str, int], _SearchRequests] = {}
         """By producer and sequence number."""
+        self._min_first_step = 1
+        """Where the peers' logs started during an overdue read. This disk will repeat their trim."""
 
     def handle_tick(self) -> None:
         self._expire_searches()
@@ -85,15 +102,10 @@ class ReplicatedLogReader:
         self._hedge_overdue_reads()
 
     def get_first_step(self) -> int:
-        """Return the local log's first step, unless the peers have trimmed steps that it lacks."""
-        peers, log = self._peer_log.get_sources().values(), self._log
-        ranges = [(peer.status.last_log_step, peer.first_log_step) for peer in peers]
-        ranges = sorted([*ranges, (log.last_step, log.first_step)], reverse=True)
-        step = ranges[0][1]
-        for last_step, first_step in ranges:
-            if last_step + 1 >= step:
-                step = min(step, first_step)
-        return max(step, log.first_step)
+        """Return the local log's first step, unless the peers have trimmed steps that it cannot read."""
+        log = self._log
+        step = _find_first_step([*self._list_peer_ranges(), (log.last_step, log.first_step)])
+        return max(step, log.first_step, self._min_first_step)
 
     def get_peer_base_step(self) -> int | None:
         """Return the step of the newest base snapshot that a live peer has verified."""
@@ -107,6 +119,7 @@ class ReplicatedLogReader:
             partial(self._log.read_records, first_step, last_step),
             partial(self._peer_log.read_records, first_step, self._limit_last_step(first_step, last_step)),
             callback,
+            first_step,
         )
 
     def read_entries(self, first_step: int, last_step: int, callback: ResultCallback[list[LogEntry]]) -> None:
@@ -114,6 +127,7 @@ class ReplicatedLogReader:
             partial(self._log.read_entries, first_step, last_step),
             partial(self._peer_log.read_entries, first_step, self._limit_last_step(first_step, last_step)),
             callback,
+            first_step,
         )
 
     def find_batch_record(
@@ -151,9 +165,13 @@ class ReplicatedLogReader:
             callback(UnavailableError(f"the batch's step was not found within {SEARCH_TIMEOUT_S} s"))
 
     def _run_read(
-        self, read_locally: _Read[T], read_from_peer: _Read[T], callback: ResultCallback[T]
+        self,
+        read_locally: _Read[T],
+        read_from_peer: _Read[T],
+        callback: ResultCallback[T],
+        first_step: int | None = None,
     ) -> None:
-        read = _HedgedRead(read_from_peer, callback)
+        read = _HedgedRead(read_from_peer, callback, first_step)
 
         def handle_local_result(result: T | LivestageError) -> None:
             del self._deadlines[read]
@@ -167,8 +185,15 @@ class ReplicatedLogReader:
         """Local reads run in order, so an overdue one delays all others."""
         now_time = self._context.get_time()
         if next(iter(self._deadlines.values()), now_time) < now_time:
+            if ranges := self._list_peer_ranges():
+                self._min_first_step = max(self._min_first_step, _find_first_step(ranges))
             for read in list(self._deadlines):
+                read.reject_trimmed_step(self._min_first_step)
                 read.start_peer_read()
+
+    def _list_peer_ranges(self) -> list[tuple[int, int]]:
+        peers = self._peer_log.get_sources().values()
+        return [(peer.status.last_log_step, peer.first_log_step) for peer in peers]
 
     def _repeat_failed_read(self) -> None:
         """The local read may never end. One repeat runs at a time, which leaves downloads to new requests."""

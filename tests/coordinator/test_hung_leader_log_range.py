@@ -1,18 +1,19 @@
-"""Open bug: a leader whose disk hangs reports log steps that only its own disk has."""
+"""A leader whose disk hangs reports no log step that only its own disk has."""
 
 import asyncio
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 
 from livestage.coordinator.api import log_routes
 from livestage.protocol.api import LogInfo
+from livestage.protocol.errors import InvalidInputError
 from tests.coordinator.test_base_snapshot import simulation as trimmed_simulation  # noqa: F401
-from tests.known_bugs.triggers import parametrize_trigger
 from tests.operations.test_local_log_reads import capture_request
 
 
-@parametrize_trigger("the first step of the log counts the leader's unreadable range")
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_first_log_step_is_readable_after_peers_trim(has_trigger, trimmed_simulation, tmp_path, monkeypatch):  # noqa: F811
     machine = trimmed_simulation.cluster.get_leader().process.machine
     log = machine.get_node().log
@@ -27,3 +28,5 @@ def test_first_log_step_is_readable_after_peers_trim(has_trigger, trimmed_simula
         machine.read_entries(step, step, results.append)
         trimmed_simulation.scheduler.run_for(5)
     assert any(isinstance(result, list) and result for result in results)
+    # `log copy` starts again after this error, and would otherwise wait for the first read.
+    assert len(results) == 2 and isinstance(results[0], InvalidInputError) == has_trigger
