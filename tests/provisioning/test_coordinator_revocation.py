@@ -8,8 +8,9 @@ import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
+from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, format_key_id
+from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, ObsoleteKeys, format_key_id
 from livestage.provisioning.coordinator_change import CoordinatorChange
 from livestage.provisioning.credentials import ETCD_CLIENT_PREFIX, ETCD_MEMBER_PREFIX
 from livestage.provisioning.etcd_config import ETCD_REVOCATION_LIST_NAME
@@ -169,13 +170,53 @@ def test_move_revokes_the_etcd_keys_of_the_unused_host(tmp_path, is_undone):
     assert read_revoked_numbers(tmp_path / "nodes/c2") == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a move revokes only the keys for etcd")
 def test_move_revokes_the_node_key_of_the_old_host(tmp_path):
     create_fleet(tmp_path, MANIFEST, FLEET)
     key_id = format_key_id("c1", read_certificates(tmp_path / "nodes/c1/node.crt")[0].serial_number)
     update_fleet(tmp_path, MOVED_FLEET)
     finish_change(tmp_path)
     assert (path := tmp_path / "nodes/c2" / OBSOLETE_KEYS_FILE).exists() and key_id in path.read_text()
+
+
+@pytest.mark.parametrize("is_key_recorded", [True, False])
+def test_undone_move_revokes_only_the_node_key_of_the_unused_host(tmp_path, is_key_recorded):
+    create_fleet(tmp_path, MANIFEST, FLEET)
+    if not is_key_recorded:
+        (tmp_path / "authority/key-ids.toml").unlink()
+        shutil.rmtree(tmp_path / "nodes/c1")
+    update_fleet(tmp_path, MOVED_FLEET)
+    key_id = format_key_id("c1", read_certificates(tmp_path / "nodes/c1/node.crt")[0].serial_number)
+    update_fleet(tmp_path, FLEET)
+    assert not (path := tmp_path / "nodes/c2" / OBSOLETE_KEYS_FILE).exists()
+    assert OBSOLETE_KEYS_FILE in str(finish_change(tmp_path))
+    assert load_config(path, ObsoleteKeys) == ObsoleteKeys(replaced=(key_id,))
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_move_reports_the_unrecorded_etcd_keys_of_the_old_host(tmp_path, is_undone):
+    create_fleet(tmp_path, MANIFEST, FLEET)
+    (tmp_path / "etcd-authority/serial-numbers.toml").unlink()
+    shutil.rmtree(tmp_path / "nodes/c1")
+    for fleet in (MOVED_FLEET, FLEET) if is_undone else (MOVED_FLEET,):
+        update_fleet(tmp_path, fleet)
+    assert ("livestage renew" in str(finish_change(tmp_path))) != is_undone
+    assert not finish_change(tmp_path)
+
+
+def test_move_and_its_undo_keep_the_settings_of_an_edited_etcd_config(tmp_path):
+    create_fleet(tmp_path, MANIFEST, FLEET)
+    path = tmp_path / "nodes/c1/etcd.yaml"
+    expected = json.loads(path.read_text()) | {
+        "heartbeat-interval": 80,
+        "data-dir": "ssd",
+        "metrics": "basic",
+    }
+    path.write_text(json.dumps(expected))
+    update_fleet(tmp_path, MOVED_FLEET)
+    assert json.loads(path.read_text()).items() >= {"data-dir": "ssd"}.items()
+    assert HOSTS[0].host not in path.read_text()
+    update_fleet(tmp_path, FLEET)
+    assert json.loads(path.read_text()) == expected
 
 
 UNRECORDED_MARK = pytest.mark.xfail(strict=True, reason="no file has the certificates' serial numbers")

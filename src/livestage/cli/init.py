@@ -7,7 +7,6 @@ import typer
 
 from livestage.cli.output import show_progress
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.revocations import OBSOLETE_KEYS_FILE
 from livestage.protocol.text import format_names
 
 app = typer.Typer()
@@ -34,7 +33,6 @@ def initialize_fleet(
     from livestage.protocol.config_files import load_config
     from livestage.protocol.job import JobConfig
     from livestage.provisioning.credentials import (
-        AUTHORITY_DIRECTORY,
         list_removed_credentials,
     )
     from livestage.provisioning.etcd_revocations import describe_etcd_revocation
@@ -47,6 +45,7 @@ def initialize_fleet(
         load_applied_fleet,
         update_fleet,
     )
+    from livestage.provisioning.obsolete_keys import describe_obsolete_keys
 
     fleet = load_config(fleet_file, FleetConfig)
     hosts = sorted({coordinator.host for coordinator in fleet.coordinators})
@@ -67,10 +66,7 @@ def initialize_fleet(
             print(f"Wrote {format_names(names)}. Copy each directory to its machine.")
         removed = list_removed_credentials(output_directory, previous, fleet)
         if obsolete_names := sorted({item.name for item in removed}.union(reissued_names or ())):
-            print(
-                f"To revoke the old keys of {format_names(obsolete_names)}, copy {OBSOLETE_KEYS_FILE} from "
-                f"{output_directory / AUTHORITY_DIRECTORY} to each coordinator, beside its node.crt."
-            )
+            print(describe_obsolete_keys(output_directory, obsolete_names))
         for message in describe_etcd_revocation(output_directory, reissued_names or ()):
             print(message)
         if set(fleet.coordinators) != set(previous.coordinators):

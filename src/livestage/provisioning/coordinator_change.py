@@ -32,6 +32,11 @@ from livestage.provisioning.etcd_revocations import (
 )
 from livestage.provisioning.fleet import FLEET_NAME, MANIFEST_NAME, load_applied_fleet, write_coordinator_list
 from livestage.provisioning.fleet_config import FleetConfig
+from livestage.provisioning.obsolete_keys import (
+    copy_obsolete_keys,
+    describe_obsolete_keys,
+    withdraw_moved_keys,
+)
 from livestage.storage.files import lock_directory
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole
@@ -100,6 +105,9 @@ class CoordinatorChange:
     def _revoke_removed_members(self) -> None:
         """A member needs its keys until etcd has removed it."""
         names = [host.name for host in self.fleet.coordinators]
+        if key_owners := withdraw_moved_keys(self._directory, self.fleet.coordinators):
+            self._report(describe_obsolete_keys(self._directory, key_owners))
+        copy_obsolete_keys(self._directory, [self._directory / "nodes" / name for name in names])
         record_etcd_keys(self._directory, list_credentials(self._directory, self.fleet))
         removed_names = list_etcd_key_owners(self._directory).difference(names)
         revoke_etcd_keys(self._directory, removed_names)

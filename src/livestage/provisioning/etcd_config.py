@@ -29,7 +29,10 @@ def write_etcd_config(
     cluster_token: str,
     data_directory: str,
 ) -> StoreConfig:
-    """Return the store of the coordinator `member`, with paths that are relative to `directory`."""
+    """Return the store of the coordinator `member`, with paths that are relative to `directory`.
+
+    An existing file keeps its settings, except the member's name, its addresses, and how it joins a cluster.
+    """
     settings = _create_etcd_settings(member, members, cluster_token) | {"data-dir": data_directory}
     join_settings = settings | {"initial-cluster-state": "existing"}
     # A member that restarts with an empty disk can elect a leader that lacks committed writes. etcd reads
@@ -43,7 +46,9 @@ def write_etcd_config(
         (ETCD_JOIN_CONFIG_NAME, join_settings | unreachable_settings),
         (ETCD_CONFIG_NAME, join_settings | {"initial-cluster": own_entry}),
     ):
-        (directory / name).write_text(json.dumps(contents, indent=2) + "\n")  # JSON is a subset of YAML.
+        existing = _read_settings(path) if (path := directory / name).exists() else {}
+        kept = {key: value for key, value in existing.items() if not _is_membership_key(key)}
+        _write_settings(path, contents | kept)
     nearest_first = sorted(members, key=lambda other: other is not member)
     endpoints = tuple(other.etcd_client_url for other in nearest_first)
     return StoreConfig(kind="etcd", endpoints=endpoints, tls=get_tls_paths(Path(), ETCD_CLIENT_PREFIX))
@@ -68,8 +73,18 @@ def enable_revocation_list(directory: Path) -> None:
 
 
 def _update_settings(path: Path, settings: Mapping[str, object]) -> None:
-    contents = msgspec.to_builtins(_read_settings(path) | dict(settings))
-    replace_file(path, (json.dumps(contents, indent=2) + "\n").encode())
+    _write_settings(path, _read_settings(path) | dict(settings))
+
+
+def _write_settings(path: Path, settings: dict[str, object]) -> None:
+    """JSON is a subset of YAML."""
+    replace_file(path, (json.dumps(msgspec.to_builtins(settings), indent=2) + "\n").encode())
+
+
+def _is_membership_key(key: str) -> bool:
+    return key == "name" or key.startswith(
+        ("initial-", "force-", "listen-client-", "listen-peer-", "advertise-")
+    )
 
 
 def _read_settings(path: Path) -> dict[str, object]:

@@ -27,6 +27,7 @@ from livestage.storage.files import sync_paths
 from livestage.transport.certificates import VALIDITY, CertificateAuthority, get_tls_paths, read_certificates
 
 _RECORD_PATH = f"{ETCD_AUTHORITY_DIRECTORY}/serial-numbers.toml"
+_UNRECORDED_PREFIX = "unrecorded-"
 
 
 class _SerialNumbers(Struct):
@@ -35,7 +36,10 @@ class _SerialNumbers(Struct):
     valid: dict[str, list[str]] = {}
     revoked: dict[str, list[str]] = {}
     hosts: dict[str, str] = {}
-    """By serial number: the host for which a key was issued, recorded when its coordinator moves."""
+    """By serial number: the host for which a key was issued, recorded when its coordinator moves.
+
+    `unrecorded-NAME` stands for the keys without a known number. Its host is empty once NAME has left it.
+    """
 
 
 def record_etcd_keys(directory: Path, credentials: Collection[Credential]) -> None:
@@ -73,6 +77,11 @@ def record_etcd_key_hosts(directory: Path, coordinators: Collection[FleetCoordin
     """Call it with the previous entries of changed `coordinators`, before their new keys are issued."""
     record = _load_record(directory)
     hosts = {number: item.host for item in coordinators for number in record.valid.get(item.name, ())}
+    hosts |= {
+        _UNRECORDED_PREFIX + item.name: item.host
+        for item in coordinators
+        if record.valid.get(item.name) == []
+    }
     if hosts:
         record.hosts = hosts | record.hosts
         _save_record(directory, record)
@@ -87,6 +96,9 @@ def revoke_moved_etcd_keys(directory: Path, coordinators: Collection[FleetCoordi
                 record.valid[item.name].remove(number)
                 record.revoked.setdefault(item.name, []).append(number)
                 names.add(item.name)
+        if record.hosts.get(_UNRECORDED_PREFIX + item.name, "") not in ("", item.host):
+            record.hosts[_UNRECORDED_PREFIX + item.name] = ""
+            names.add(item.name)
     if names:
         _save_record(directory, record)
     return names
@@ -108,14 +120,17 @@ def write_etcd_revocation_list(directory: Path, coordinator_names: Collection[st
 
 def describe_etcd_revocation(directory: Path, names: Collection[str]) -> list[str]:
     """Return what the operator must do so that etcd refuses the revoked keys of `names`."""
-    revoked, messages = _load_record(directory).revoked, []
+    record, messages = _load_record(directory), []
+    revoked = record.revoked
     if listed_names := sorted(name for name in names if revoked.get(name)):
         messages.append(
             f"To revoke the old etcd keys of {format_names(listed_names)}, copy {ETCD_REVOCATION_LIST_NAME} "
             f"and etcd*.yaml from {directory / 'nodes'}/NAME to each coordinator, and restart the etcd "
             "members one at a time (docs/security.md#revoking-a-coordinator)."
         )
-    if unrecorded_names := sorted(name for name in names if revoked.get(name) == []):
+    if unrecorded_names := sorted(
+        name for name in names if revoked.get(name) == [] or record.hosts.get(_UNRECORDED_PREFIX + name) == ""
+    ):
         messages.append(
             f"{directory} has no record of the old etcd certificates of {format_names(unrecorded_names)}. "
             "They stay valid until `livestage renew` replaces the authority."

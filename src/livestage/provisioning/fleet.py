@@ -26,7 +26,6 @@ from livestage.provisioning.credentials import (
 )
 from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, write_etcd_config, write_etcd_member_list
 from livestage.provisioning.etcd_revocations import (
-    record_etcd_key_hosts,
     revoke_etcd_keys,
     write_etcd_revocation_list,
 )
@@ -38,7 +37,12 @@ from livestage.provisioning.fleet_config import (
     join_address,
     validate_fleet,
 )
-from livestage.provisioning.obsolete_keys import copy_obsolete_keys, record_key_ids, withdraw_credentials
+from livestage.provisioning.obsolete_keys import (
+    copy_obsolete_keys,
+    record_key_hosts,
+    record_key_ids,
+    withdraw_credentials,
+)
 from livestage.storage.files import LocalFileSystem, lock_directory, sync_paths
 from livestage.storage.initial_snapshot import check_initial_snapshot, has_initial_snapshot_digest
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
@@ -172,7 +176,7 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
             if credential.name in reissued_names:
                 load_authority(directory / credential.authority_name).check_validity()
         record_key_ids(directory, list_credentials(directory, previous))
-        record_etcd_key_hosts(directory, set(previous.coordinators) - set(fleet.coordinators))
+        record_key_hosts(directory, set(previous.coordinators) - set(fleet.coordinators))
         withdraw_credentials(directory, replaced, removed)
         revoke_etcd_keys(directory, [item.name for item in replaced])
         for name in added_names.intersection(worker.name for worker in fleet.workers):

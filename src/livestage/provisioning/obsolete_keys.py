@@ -8,28 +8,35 @@ from pathlib import Path
 
 from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, ObsoleteKeys, format_key_cutoff, format_key_id
+from livestage.protocol.revocations import (
+    OBSOLETE_KEYS_FILE,
+    ObsoleteKeys,
+    format_key_cutoff,
+    format_key_id,
+    get_revoked_name,
+)
+from livestage.protocol.text import format_names
 from livestage.provisioning.credentials import AUTHORITY_DIRECTORY, Credential
-from livestage.provisioning.etcd_revocations import record_etcd_keys
+from livestage.provisioning.etcd_revocations import record_etcd_key_hosts, record_etcd_keys
+from livestage.provisioning.fleet_config import FleetCoordinator
 from livestage.storage.files import sync_paths
 from livestage.transport.certificates import MAX_CLOCK_SKEW, get_tls_paths, read_certificates
 
 _KEY_IDS_PATH = f"{AUTHORITY_DIRECTORY}/key-ids.toml"
+"""By name. Once a coordinator has moved, `NAME@HOST` also has the ids of its keys for an earlier host."""
 
 
 def withdraw_credentials(
     directory: Path, replaced: Collection[Credential], removed: Collection[Credential]
 ) -> None:
     """Record the key ids durably. Call it before the certificates are overwritten."""
-    path = directory / AUTHORITY_DIRECTORY / OBSOLETE_KEYS_FILE
-    previous = load_config(path, ObsoleteKeys) if path.exists() else ObsoleteKeys()
+    previous = _load_obsolete_keys(directory)
     keys = ObsoleteKeys(
         _add_key_ids(directory, previous.replaced, replaced),
         _add_key_ids(directory, previous.removed, removed),
     )
     if keys != previous:
-        save_config(path, keys)
-        sync_paths([path, path.parent])
+        _save_obsolete_keys(directory, keys)
 
 
 def copy_obsolete_keys(directory: Path, coordinator_directories: Collection[Path]) -> None:
@@ -41,9 +48,61 @@ def copy_obsolete_keys(directory: Path, coordinator_directories: Collection[Path
 
 def record_key_ids(directory: Path, credentials: Collection[Credential]) -> None:
     """Keep the ids of each name's keys with the authority, since its directory can be moved away or lost."""
-    save_config(path := directory / _KEY_IDS_PATH, _collect_key_ids(directory, credentials))
-    sync_paths([path, path.parent])
+    by_host = {key: entries for key, entries in _load_key_ids(directory).items() if "@" in key}
+    _save_key_ids(directory, _collect_key_ids(directory, credentials) | by_host)
     record_etcd_keys(directory, credentials)
+
+
+def record_key_hosts(directory: Path, coordinators: Collection[FleetCoordinator]) -> None:
+    """Call it with the previous entries of changed `coordinators`, before their new keys are issued."""
+    key_ids = _load_key_ids(directory)
+    assigned = {entry for key, entries in key_ids.items() if "@" in key for entry in entries}
+    for item in coordinators:
+        entries = [entry for entry in key_ids.get(item.name, ()) if entry not in assigned]
+        key_ids.setdefault(f"{item.name}@{item.host}", []).extend(entries)
+        _save_key_ids(directory, key_ids)
+    record_etcd_key_hosts(directory, coordinators)
+
+
+def withdraw_moved_keys(directory: Path, coordinators: Collection[FleetCoordinator]) -> set[str]:
+    """Withdraw the keys that `coordinators` have on other hosts. Return the owners of new entries."""
+    hosts, previous = {item.name: item.host for item in coordinators}, _load_obsolete_keys(directory)
+    moved: list[str] = []
+    for key, entries in _load_key_ids(directory).items():
+        name, _, host = key.partition("@")
+        if host and hosts.get(name, host) != host:
+            moved += [entry for entry in entries if entry not in previous.replaced]
+    if moved:
+        _save_obsolete_keys(directory, ObsoleteKeys((*previous.replaced, *moved), previous.removed))
+    return set(map(get_revoked_name, moved))
+
+
+def describe_obsolete_keys(directory: Path, names: Collection[str]) -> str:
+    return (
+        f"To revoke the old keys of {format_names(sorted(names))}, copy {OBSOLETE_KEYS_FILE} from "
+        f"{directory / AUTHORITY_DIRECTORY} to each coordinator, beside its node.crt."
+    )
+
+
+def _load_obsolete_keys(directory: Path) -> ObsoleteKeys:
+    path = directory / AUTHORITY_DIRECTORY / OBSOLETE_KEYS_FILE
+    return load_config(path, ObsoleteKeys) if path.exists() else ObsoleteKeys()
+
+
+def _save_obsolete_keys(directory: Path, keys: ObsoleteKeys) -> None:
+    save_config(path := directory / AUTHORITY_DIRECTORY / OBSOLETE_KEYS_FILE, keys)
+    sync_paths([path, path.parent])
+
+
+def _load_key_ids(directory: Path) -> dict[str, list[str]]:
+    path = directory / _KEY_IDS_PATH
+    recorded = load_config(path, dict[str, str | list[str]]) if path.exists() else {}
+    return {key: [value] if isinstance(value, str) else value for key, value in recorded.items()}
+
+
+def _save_key_ids(directory: Path, key_ids: dict[str, list[str]]) -> None:
+    save_config(path := directory / _KEY_IDS_PATH, key_ids)
+    sync_paths([path, path.parent])
 
 
 def _add_key_ids(
@@ -57,12 +116,10 @@ def _collect_key_ids(directory: Path, credentials: Collection[Credential]) -> di
 
     Earlier releases recorded no key ids, so a name whose certificate is gone gets a cutoff instead.
     """
-    path = directory / _KEY_IDS_PATH
-    recorded = load_config(path, dict[str, str | list[str]]) if path.exists() else {}
+    recorded = _load_key_ids(directory)
     key_ids: dict[str, list[str]] = {}
     for credential in (item for item in credentials if item.authority_name == AUTHORITY_DIRECTORY):
-        value = recorded.get(credential.name, [])
-        entries = key_ids[credential.name] = [value] if isinstance(value, str) else value
+        entries = key_ids[credential.name] = recorded.get(credential.name, [])
         with contextlib.suppress(InvalidInputError):
             certificate = read_certificates(get_tls_paths(credential.directory).certificate)[0]
             if (key_id := format_key_id(credential.name, certificate.serial_number)) not in entries:
