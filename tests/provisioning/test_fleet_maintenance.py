@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from livestage.client import Client
-from livestage.client.histories import collect_summaries
+from livestage.client.histories import collect_all_summaries, collect_summaries
 from livestage.coordinator.stores.etcd_members import EtcdMemberProber
 from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import LivestageError
@@ -20,6 +20,7 @@ from livestage.testbed.cluster import LocalCluster
 from livestage.testbed.etcd import LocalEtcd, query_member, wait_until_ready
 from livestage.testbed.namespaces import run_isolated
 from livestage.testbed.network import find_network_problem
+from tests.commands import read_json
 from tests.operations.helpers import commit_batches, create_job
 from tests.provisioning.test_coordinator_change import change_coordinators, edit_fleet, wait_for_coordinators
 from tests.provisioning.test_etcd_membership import read_host, repeat_until
@@ -133,3 +134,16 @@ def test_history_lists_coordinators_that_client_file_lacks(tmp_path):
         change_coordinators(cluster)
         with Client(old_config) as client:
             assert sorted(summary.coordinator for summary in collect_summaries(client)) == remaining_names
+        assert {summary.coordinator for summary in collect_all_summaries(old_config)} >= set(remaining_names)
+
+
+@pytest.mark.cluster
+def test_history_lists_a_coordinator_that_the_leader_does_not_name(tmp_path):
+    with LocalCluster(tmp_path, create_job(), 2, coordinator_count=3) as cluster:
+        commit_batches(cluster.client, 1)
+        names, config_path = list(cluster.coordinator_names), cluster.client_config_path
+        old_config = config_path.read_bytes()
+        edit_fleet(cluster, names[-1])
+        change_coordinators(cluster)
+        config_path.write_bytes(old_config)
+        assert [item["coordinator"] for item in read_json("history", "show", cluster=cluster)] == names

@@ -18,10 +18,10 @@ app = typer.Typer(no_args_is_help=True, help="Choose between two histories of a 
 @app.command("show")
 def show_histories(config: ConfigOption = None, is_json: JsonOption = False) -> None:
     """List what each coordinator has on its disk. It needs no leader."""
-    from livestage.client.histories import collect_summaries
+    from livestage.client.histories import collect_all_summaries
 
     with create_client(config) as client:
-        summaries = collect_summaries(client)
+        summaries = collect_all_summaries(client.config)
     if is_json:
         print_json(summaries)
         return
@@ -40,11 +40,11 @@ def choose_history(
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask first.")] = False,
 ) -> None:
     """Continue with one coordinator's history, and abandon the steps, batches and commands that it lacks."""
-    from livestage.client.histories import collect_summaries
+    from livestage.client.histories import collect_all_summaries
 
     with create_client(config) as client:
         if not is_confirmed:
-            print(_format_summaries(collect_summaries(client)))
+            print(_format_summaries(collect_all_summaries(client.config)))
             typer.confirm(f"\nAbandon all steps, batches and commands that {coordinator} lacks?", abort=True)
         summary = client.choose_history(coordinator)
     print(

@@ -50,9 +50,10 @@ def update_job(
                     timeout_s,
                     lambda waiting: update_progress(worker_count - len(waiting), worker_count),
                 )
-            if not wait_for_checkpoints(client, timeout_s):
-                message = "Some holders have no checkpoint of the new revision yet. Keep the old packages."
-                print(message, file=sys.stderr)
+        # Without changes, this command can be the repeat of one that was interrupted while it waited.
+        if not is_dry_run and not wait_for_checkpoints(client, timeout_s):
+            message = "Some holders have no checkpoint of the new revision yet. Keep the old packages."
+            print(message, file=sys.stderr)
     if is_json:
         number = (current if step is None else revised).revision or 0
         print_json({"changes": changes, "revision": number, "step": step})

@@ -14,7 +14,11 @@ from urllib3 import BaseHTTPResponse
 from livestage.client.errors import WaitTimeoutError
 from livestage.client.session import ApiSession, compute_deadline
 from livestage.protocol import api
-from livestage.protocol.coordinator_set import CoordinatorChangeProgress, CoordinatorChangeRequest
+from livestage.protocol.coordinator_set import (
+    CoordinatorChangeProgress,
+    CoordinatorChangeRequest,
+    CoordinatorSet,
+)
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import StopAssessment
@@ -298,6 +302,14 @@ class ApiClient:
     ) -> HistorySummary:
         deadline = compute_deadline(timeout_s)
         return self._call("GET", "/v1/history", HistorySummary, deadline=deadline, coordinator=coordinator)
+
+    def get_coordinator_set(self, coordinator: str, timeout_s: float | None) -> CoordinatorSet:
+        """Return the job's coordinators as `coordinator` knows them."""
+        deadline = compute_deadline(timeout_s)
+        response = self._call(
+            "GET", "/v1/leader", api.LeaderResponse, deadline=deadline, coordinator=coordinator
+        )
+        return response.coordinators
 
     def override_start(self, coordinator: str) -> HistorySummary:
         """Have `coordinator` count without the workers that it waits for, as `livestage start` does."""

@@ -1,10 +1,14 @@
 """Lists the coordinators' histories, and starts coordinators that wait for workers."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from msgspec.structs import replace
 
 from livestage.client.api_client import ApiClient
 from livestage.client.errors import UnavailableError
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.nodes import ClientConfig, CoordinatorEndpoint
 from livestage.protocol.witness import HistorySummary
 
 SUMMARY_TIMEOUT_S = 3.0
@@ -20,6 +24,28 @@ def collect_summaries(client: ApiClient) -> list[HistorySummary]:
         ]
     answered = [future for future in futures if not isinstance(future.exception(), UnavailableError)]
     return [future.result() for future in answered or futures]
+
+
+def collect_all_summaries(config: ClientConfig) -> list[HistorySummary]:
+    """Like `collect_summaries`, with each coordinator that `config` or another coordinator names.
+
+    A client follows the leader's set, which lacks a coordinator that only an abandoned history added.
+    """
+
+    def query_coordinator(endpoint: CoordinatorEndpoint) -> tuple[HistorySummary, CoordinatorSet]:
+        with ApiClient(replace(config, coordinators=(endpoint,))) as client:
+            summary = client.get_history_summary(endpoint.name, SUMMARY_TIMEOUT_S)
+            return summary, client.get_coordinator_set(endpoint.name, SUMMARY_TIMEOUT_S)
+
+    futures: dict[CoordinatorEndpoint, Future[tuple[HistorySummary, CoordinatorSet]]] = {}
+    endpoints = list(config.coordinators)
+    with ThreadPoolExecutor() as executor:
+        while new_endpoints := dict.fromkeys(item for item in endpoints if item not in futures):
+            futures |= {item: executor.submit(query_coordinator, item) for item in new_endpoints}
+            results = [future.result() for future in futures.values() if future.exception() is None]
+            endpoints = [item for _, coordinator_set in results for item in coordinator_set.endpoints]
+    # A removed coordinator's key can be revoked, and its address reused.
+    return [summary for summary, _ in results or [future.result() for future in futures.values()]]
 
 
 def start_job(client: ApiClient, summaries: list[HistorySummary]) -> None:

@@ -149,7 +149,12 @@ class LogRoutes:
             try:
                 await self._receive_snapshot(request)
                 await self._keeper.check_file(self._directory / _UPLOAD_FILE, step)
-                await self._keeper.trim_log(self._directory / _UPLOAD_FILE, step)
+                try:
+                    await self._keeper.trim_log(self._directory / _UPLOAD_FILE, step)
+                except OSError as error:  # The step is stored, and the file can have been renamed.
+                    raise UnavailableError(
+                        f"the trim up to step {step} is incomplete, and can still take effect: {error}"
+                    ) from None
             except (OSError, CorruptDataError) as error:
                 raise InvalidInputError(f"the snapshot was not stored: {error}") from None
             finally:
