@@ -143,7 +143,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A drain stopped a sharded job in which a holder reached only the leaver](bugs/blocked-drain-stops-sharded-job.md)
 - [A leader with a full or refilling disk blocked `recover`](bugs/full-leader-disk.md)
 - [A leader with a hung disk answered no read of the log](bugs/hung-leader-disk.md)
-- [A leader with a hung disk reports steps that its peers have trimmed](bugs/hung-leader-reports-trimmed-steps.md)
+- [A leader with a hung disk reported steps that its peers have trimmed](bugs/hung-leader-reports-trimmed-steps.md)
 - [A leader served steps of another history from a peer, and downloaded too much](bugs/peer-log-reads-unverified.md)
 - [A repair or a refill copied steps of another history](bugs/log-repaired-from-another-history.md)
 - [A damaged spool file hid an unavailable step](bugs/damaged-spool-counts-as-available.md)
@@ -649,4 +649,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`status` advised replacing the disk of a second history](bugs/advice-for-other-history.md)
 - [`status` advised starting a revoked coordinator](bugs/advice-for-revoked-coordinator.md)
 - [A moved coordinator's old keys stayed valid](bugs/moved-coordinator-keys.md)
+- [A trimmed step was reported as invalid input](bugs/trimmed-step-reported-as-invalid.md)
+- [An undone move reset the operator's etcd settings](bugs/undone-move-resets-etcd-settings.md)
+- [A failed `log trim` denied a snapshot that it had stored](bugs/failed-trim-denies-its-effect.md)
+- [A repeated `update` did not wait for the new revision's checkpoints](bugs/repeated-update-does-not-wait.md)
+- [`history show` missed a coordinator that the leader does not name](bugs/history-show-follows-leaders-set.md)
 - [A spare's hung disk leaves a halted job without a leader (open)](bugs/hung-spare-blocks-halted-job.md)

@@ -6,7 +6,7 @@ All were found by the review of admitted limits. In each, two histories leave th
 |---|---|---|
 | `test_first_carry_over_after_a_trim_submits_the_batches_of_taken_sequence_numbers` | The job's trimmed step had the abandoned batch, from its producer or an earlier carry-over, or it had another batch with that sequence number | Submitting every such batch after the fork passes this test, and trains on 4 batches twice in `test_repeated_carry_over_submits_nothing_after_the_job_has_trimmed_its_batches`. Trims cannot wait for a carry-over, since the other history can appear after them |
 | `test_successor_continues_the_producers_of_a_queue_of_version_1` | The queued batch is number 3 of producer `a`, or number 1 of `b`. The two directories are equal byte for byte | A guess makes `a` skip a batch. A refusal would block the documented recovery of a 0.1 job that has lost its store |
-| `test_trimmed_step_is_reported_as_committed` | The repeated sequence number had the same bytes, or others | Answering step 0, as for an inherited batch, would acknowledge and drop the new batches of a producer that restarts at 1. A `CommitSummary` needs the record's loss and digests |
+| `test_repeat_of_a_trimmed_batch_gets_its_step_without_an_index` | The repeated sequence number had the same bytes, or others | Answering step 0, as for an inherited batch, would acknowledge and drop the new batches of a producer that restarts at 1. A `CommitSummary` needs the record's loss and digests |
 
 The first and the last need an index of all batches that survives trims and is copied to new coordinators. It would grow without a bound,
 which `log_retention_steps` exists to prevent, and would not help a log that is already trimmed. It was not built.
@@ -29,5 +29,5 @@ Each has two states, A and B. A result that is right in one is wrong in the othe
 
 If the 0.1 job's store still exists, starting that job once with this version copies the producers into the directories.
 
-For `wait_for_commit`, A and B differ in the trimmed step's loss, which its result includes and the index does not. A repeat of a trimmed batch is not
-impossible where the leader has the index: it could count the producer's rows backward. That was not tried.
+For `wait_for_commit`, A and B differ in the trimmed step's loss, which its result includes and the index does not. It now [returns without those fields](trimmed-step-reported-as-invalid.md),
+and a repeat of a trimmed batch gets its step where the leader has the index.
