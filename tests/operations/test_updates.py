@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 import livestage
 from livestage.protocol.config_files import save_config
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.status import HaltReason
 from livestage.testbed.checking.checker import PLANNED_STALL_LIMIT_S
 from livestage.testbed.cluster import LocalCluster
@@ -47,6 +48,11 @@ class Model(Regressor):
 ABSOLUTE_LOSS = """
     def compute_loss(self, output, batch):
         return torch.nn.functional.l1_loss(output, batch["targets"])
+"""
+EXTRA_TENSOR = """
+    def create_example_batch(self):
+        batch = super().create_example_batch()
+        return batch | {"extra": batch["targets"].copy()}
 """
 CLAMPED_INPUTS = """
     def get_inputs(self, batch):
@@ -200,3 +206,14 @@ def test_update_of_an_edited_installation_is_refused_if_the_stored_state_does_no
     assert "the stored state does not fit" in job.update(options={"optimizer": "Adam"}, exit_code=1)
     assert "Revision 1 applies from step 4." in job.update()
     commit_batches(job.cluster.client, 1)
+
+
+def test_repeat_of_a_batch_gets_its_step_after_an_update_of_the_schema(job):
+    client = job.cluster.client
+    commit_batches(client, 2)
+    assert "batch_schema" in job.update(python=job.create_environment(SOURCE + EXTRA_TENSOR))
+    assert [client.submit_batch(create_batch(number), "test", number) for number in (1, 2)] == [1, 2]
+    for sequence in (2, 3):
+        with pytest.raises(InvalidInputError, match="extra"):
+            client.submit_batch(create_batch(1), "test", sequence)
+    assert client.get_status().tail == 2

@@ -1,8 +1,10 @@
 """Damage to a manifest, a sector or an initial snapshot is detected, and destroys no intact copy."""
 
 import errno
+import io
 import json
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy
 import pytest
@@ -10,6 +12,7 @@ import safetensors.numpy
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from livestage.coordinator.process import OWNER_FILE, _claim_data_directory
 from livestage.coordinator.snapshots.directory import SnapshotDirectory
 from livestage.coordinator.snapshots.initial import InitialSnapshot
 from livestage.protocol.config_files import load_config, load_manifest, save_manifest
@@ -155,3 +158,28 @@ def test_scrub_repairs_the_initial_snapshot_only_from_an_intact_file(tmp_path, h
     flip_byte(target, -1)
     with pytest.raises(CorruptDataError, match="another coordinator's file"):
         snapshot.scrub_files()
+
+
+def test_bad_sector_in_a_snapshot_header_is_found_before_the_file_is_mapped(tmp_path, monkeypatch):
+    """The kernel reports a bad sector of a mapped file with SIGBUS."""
+
+    class BadSectorFile(io.BytesIO):
+        def read(self, size):
+            if self.tell() + size > 20:
+                raise OSError(errno.EIO, "Input/output error")
+            return super().read(size)
+
+    safetensors.numpy.save_file({"weight": numpy.ones(2)}, path := tmp_path / "base.safetensors")
+    file = BadSectorFile(path.read_bytes())
+    monkeypatch.setattr(Path, "open", lambda *_: file)
+    monkeypatch.setattr(safetensors, "safe_open", Mock(side_effect=AssertionError("the file was mapped")))
+    with pytest.raises(InvalidInputError, match="Input/output error"):
+        SnapshotReader(path)
+    assert file.closed
+
+
+def test_bad_sector_in_the_owner_file_is_repaired(tmp_path, monkeypatch):
+    file_system = LocalFileSystem(tmp_path)
+    assert _claim_data_directory(file_system, Mock(), "job") is None
+    monkeypatch.setattr(file_system, "read", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+    assert f"{OWNER_FILE} was damaged" in _claim_data_directory(file_system, Mock(), "job")

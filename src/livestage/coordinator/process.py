@@ -19,12 +19,13 @@ from livestage.coordinator.stores import open_store
 from livestage.protocol.config_files import load_manifest
 from livestage.protocol.digests import compute_marker_checksum
 from livestage.protocol.environment import FileSystem
-from livestage.protocol.errors import InvalidInputError, InvariantError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError, InvariantError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import CoordinatorConfig, CoordinatorEndpoint
 from livestage.storage.files import (
     LocalFileSystem,
     lock_directory,
+    read_small_file,
     write_file_atomically,
 )
 from livestage.storage.snapshot_check import verify_snapshot
@@ -70,10 +71,10 @@ def run_coordinator(config: CoordinatorConfig) -> int:
 def _claim_data_directory(file_system: FileSystem, config: CoordinatorConfig, job_id: str) -> str | None:
     """Return the damage that was repaired, if any."""
     damage = None
-    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-        data = file_system.read(OWNER_FILE)
+    with contextlib.suppress(FileNotFoundError, CorruptDataError, msgspec.DecodeError, UnicodeDecodeError):
+        file_system.get_size(OWNER_FILE)  # A missing file is no damage.
         damage = f"{OWNER_FILE} was damaged, and was rewritten"
-        owner = msgspec.json.decode(data, type=_Owner)
+        owner = msgspec.json.decode(read_small_file(file_system, OWNER_FILE), type=_Owner)
         if owner.checksum == compute_marker_checksum(owner.format_version, owner.job_id):
             if owner.format_version != OWNER_FORMAT_VERSION:
                 raise InvalidInputError(

@@ -45,6 +45,7 @@ _VERSION_KEY = "livestage_format_version"
 _STAGES_KEY = "livestage_stages"
 _ASSIGNED_KEY = "livestage_assigned_buffers"
 _LENGTH_SIZE = 8
+_MAX_HEADER_BYTES = 100_000_000
 _CHECKSUM_BLOCK_BYTES = 1 << 20
 
 
@@ -166,16 +167,33 @@ def _list_tensor_files(path: Path) -> list[Path]:
     return [path / name for name in sorted(set(names))]
 
 
+def _read_header(file: io.BufferedReader) -> bytes:
+    """Call it before `safetensors.safe_open`, which maps the file. There, a bad sector raises SIGBUS."""
+    size = int.from_bytes(file.read(_LENGTH_SIZE), "little")
+    if size > _MAX_HEADER_BYTES:
+        raise ValueError(f"its header length is {size}, and the limit of safetensors is {_MAX_HEADER_BYTES}")
+    return file.read(size)
+
+
 class SnapshotReader:
     """Reads a snapshot, or any other safetensors file or directory, one tensor or one stage at a time."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
+        self._files: list[io.BufferedReader] = []
+        self._tensors: dict[str, Any] = {}
+        self._sources: dict[str, tuple[io.BufferedReader, int]] = {}
+        """Each tensor's file, and the offset of that file's data."""
         try:
             self.paths = _list_tensor_files(path)
             for file_path in self.paths:
-                with safetensors.safe_open(file_path, framework="numpy") as validated:
-                    metadata: dict[str, str] = validated.metadata() or {}
+                self._files.append(file := file_path.open("rb"))
+                header_bytes = _read_header(file)
+                with safetensors.safe_open(file_path, framework="numpy"):
+                    header = json.loads(header_bytes)
+                metadata: dict[str, str] = header.pop("__metadata__", None) or {}
+                self._tensors |= header
+                self._sources |= dict.fromkeys(header, (file, file.tell()))
             self.step = int(metadata["step"]) if _VERSION_KEY in metadata else None
             """`None` for a file that another program wrote."""
             self.has_legacy_build = self.step is not None and BUILD_VERSION_KEY not in metadata
@@ -188,17 +206,9 @@ class SnapshotReader:
             """The keys of the buffers that steps have created."""
             self._stages_text = metadata.get(_STAGES_KEY, "[]")
             self._stages = msgspec.json.decode(self._stages_text, type=list[_StageMetadata])
-            self._files = [file_path.open("rb") for file_path in self.paths]
         except (OSError, safetensors.SafetensorError, KeyError, ValueError, msgspec.DecodeError) as error:
+            self.__exit__()
             raise InvalidInputError(f"snapshot {str(path)!r} cannot be read: {error}") from error
-        self._tensors: dict[str, Any] = {}
-        self._sources: dict[str, tuple[io.BufferedReader, int]] = {}
-        """Each tensor's file, and the offset of that file's data."""
-        for file in self._files:
-            header = json.loads(file.read(int.from_bytes(file.read(_LENGTH_SIZE), "little")))
-            header.pop("__metadata__", None)
-            self._tensors |= header
-            self._sources |= dict.fromkeys(header, (file, file.tell()))
 
     def __enter__(self) -> Self:
         return self

@@ -110,7 +110,9 @@ class LogRoutes:
             has_fallback = can_read_peers and (base_step is not None or first_step == 1)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(TIMEOUTS.silence_s if has_fallback else None):
-                    base_step = await run_file_operation(self._read_base_step)
+                    local_base_step = await run_file_operation(self._read_base_step)
+                    if local_base_step is not None or first_step == 1 or not can_read_peers:
+                        base_step = local_base_step
         return create_json_response(api.LogInfo(first_step, coordinator.get_head(), base_step))
 
     async def _get_entries(self, request: web.Request) -> web.Response:

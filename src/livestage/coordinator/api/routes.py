@@ -31,6 +31,7 @@ from livestage.coordinator.context import TICK_INTERVAL_S
 from livestage.coordinator.errors import (
     BackpressureError,
     NotLeaderError,
+    SequenceConflictError,
     TrimmedBatchError,
     UnavailableError,
 )
@@ -281,23 +282,44 @@ class ClusterRoutes:
         self._upload_bytes += size
         try:
             payload = await read_body(request, MAX_BATCH_BYTES)
-            schema = self._coordinator.manifest.batch_schema
-            if len(payload) <= MAX_INLINE_VALIDATION_BYTES:
-                row_count = validate_batch(payload, schema)
+            try:
+                row_count = await self._validate_batch(payload)
+            except InvalidInputError:
+                if (step := await self._find_repeated_step(query, payload)) is None:
+                    raise
             else:
-                row_count = await asyncio.to_thread(validate_batch, payload, schema)
-                if schema != self._coordinator.manifest.batch_schema:
-                    raise BackpressureError("an update has changed the batch schema during the validation")
-            step: int = await await_callback(
-                lambda done: self._coordinator.submit_batch(
-                    query.producer, query.sequence, payload, row_count, done
-                )
-            )
-        except TrimmedBatchError as error:
-            step = await find_trimmed_step(self._coordinator, Path(self._config.data_directory), error)
+                step = await self._store_batch(query, payload, row_count)
         finally:
             self._upload_bytes -= size
         return create_json_response(api.SubmitResponse(step))
+
+    async def _validate_batch(self, payload: bytes) -> int:
+        """Return the row count."""
+        schema = self._coordinator.manifest.batch_schema
+        if len(payload) <= MAX_INLINE_VALIDATION_BYTES:
+            return validate_batch(payload, schema)
+        row_count = await asyncio.to_thread(validate_batch, payload, schema)
+        if schema != self._coordinator.manifest.batch_schema:
+            raise BackpressureError("an update has changed the batch schema during the validation")
+        return row_count
+
+    async def _store_batch(self, query: _BatchQuery, payload: bytes, row_count: int) -> int:
+        try:
+            return await await_callback(
+                partial(self._coordinator.submit_batch, query.producer, query.sequence, payload, row_count)
+            )
+        except TrimmedBatchError as error:
+            return await find_trimmed_step(self._coordinator, Path(self._config.data_directory), error)
+
+    async def _find_repeated_step(self, query: _BatchQuery, payload: bytes) -> int | None:
+        """Return the step of an invalid batch that was accepted with the schema of an earlier revision."""
+        last_sequence: int = await await_callback(
+            partial(self._coordinator.get_producer_sequence, query.producer)
+        )
+        if query.sequence <= last_sequence:  # A repeat stores nothing, and its row count is not used.
+            with contextlib.suppress(SequenceConflictError):
+                return await self._store_batch(query, payload, row_count=1)
+        return None
 
     async def _read_commits(
         self, first_step: int, count: int, can_read_peers: bool = True
