@@ -649,6 +649,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`status` advised replacing the disk of a second history](bugs/advice-for-other-history.md)
 - [`status` advised starting a revoked coordinator](bugs/advice-for-revoked-coordinator.md)
 - [A moved coordinator's old keys stayed valid](bugs/moved-coordinator-keys.md)
+- [`history carry-over` stopped halfway against a leader of 5548648](bugs/carry-over-stops-at-earlier-leader.md)
 - [A bad sector in a snapshot's header killed a coordinator](bugs/bad-sector-in-snapshot-header.md)
 - [A repeated batch was refused after an update of the batch schema](bugs/repeat-refused-after-schema-update.md)
 - [A trimmed step was reported as invalid input](bugs/trimmed-step-reported-as-invalid.md)

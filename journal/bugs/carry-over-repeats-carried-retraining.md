@@ -9,6 +9,7 @@
 - **Second fix,** for a job that has trimmed the batch or step N, or whose step N is a rollback too: a retraining of the job's own has an earlier step with its bytes.
   If the logs and the index show that no earlier step has them, it was carried over. The command names these matches, since they compare no first producer.
   Tests: the trimmed cases of the first test, and `test_carried_retraining_is_not_repeated_beside_an_own_rollback_of_that_step`.
+  On real processes, after a carry-over by 5548648, an upgrade and a trim, the repeat submitted no batch instead of one.
   Cost: one pass over the common steps, only for an unmatched retrained batch with such a counterpart.
 - **Open:** an earlier step has the same bytes, or is in no log or index. The two cases of `test_trimmed_retraining_that_equals_an_earlier_step_matches_only_if_carried_over`
   have the same digests and producer keys in every index row, and the same abandoned directory. They differ in the version that the trimmed rollback restored, which only enters hashes.

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import random
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
@@ -569,3 +570,13 @@ def test_own_retraining_with_the_same_name_does_not_match_another_producers_batc
     for job, producer in ((own, "a"), (other, "b")):
         add_batches(job, [100], producer).commit_rollback(1, [2], is_old_release=True)
     assert carry_over_batches(own, [other.write_directory(tmp_path / "other")]).batch_count == 1
+
+
+def test_carry_over_submits_nothing_if_an_earlier_leader_would_refuse_a_part(tmp_path):
+    own = add_batches(JobModel("job"), [1])
+    other = add_batches(add_batches(own.fork_history(2), [2]), [3], should_commit=False)
+    other.commit_step("skipped")
+    own.inherit_producers = Mock(side_effect=InvalidInputError("predecessor_job_ids = []"))
+    with pytest.raises(LivestageError, match="Upgrade the coordinators"):
+        carry_over_batches(own, [other.write_directory(tmp_path / "other")])
+    assert list_numbers(own) == [1]

@@ -15,7 +15,7 @@ from livestage.protocol.errors import LivestageError
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.provisioning.etcd_config import ETCD_JOIN_CONFIG_NAME, ETCD_NEW_CONFIG_NAME, write_etcd_config
 from livestage.provisioning.etcd_membership import EtcdMembership
-from livestage.provisioning.fleet import FLEET_NAME, FleetConfig
+from livestage.provisioning.fleet import FLEET_NAME, FleetConfig, update_fleet
 from livestage.testbed.cluster import LocalCluster
 from livestage.testbed.etcd import LocalEtcd, query_member, wait_until_ready
 from livestage.testbed.namespaces import run_isolated
@@ -147,3 +147,20 @@ def test_history_lists_a_coordinator_that_the_leader_does_not_name(tmp_path):
         change_coordinators(cluster)
         config_path.write_bytes(old_config)
         assert [item["coordinator"] for item in read_json("history", "show", cluster=cluster)] == names
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reissue stores the same entry as a removal")
+def test_worker_that_left_the_fleet_file_does_not_count_as_registered(tmp_path):
+    with LocalCluster(tmp_path, create_job(holders_per_stage=3), 3) as cluster:
+        client, fleet = cluster.client, load_config(tmp_path / FLEET_NAME, FleetConfig)
+        cluster.wait_for_holders()
+        commit_batches(client, 1)
+        client.drain_worker(name := fleet.workers[-1].name)
+        client.wait_for_release([name])
+        cluster.kill_node(name)
+        update_fleet(tmp_path, replace(fleet, workers=fleet.workers[:-1]))
+        cluster.wait_until(
+            lambda: any(f"revoked {name}#" in item.message for item in client.iterate_events())
+        )
+        assert "low_redundancy" not in {item.kind.value for item in client.get_status().conditions}

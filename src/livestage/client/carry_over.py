@@ -35,6 +35,7 @@ from livestage.client.session import compute_deadline
 from livestage.client.stopped_job import StoppedJob, group_by_history
 from livestage.client.trimmed_steps import iterate_trimmed_steps
 from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.records import ROLLBACK_PRODUCER, BatchRecord, CommitRecord
 from livestage.protocol.status import CommitSummary
 from livestage.storage.batch_index import HASH_PREFIX_SIZE, RETRAIN_PREFIX, IndexRow, compute_producer_key
@@ -81,6 +82,8 @@ def carry_over_batches(
         batches = drop_damaged_batches(other, batches, is_loss_accepted, result.losses)
         records = [record for record, is_submitted in batches if is_submitted]
         batches = _assign_sequences(other, batches, origins, last_sequences)
+        if not all(batch.is_submitted for batch in batches):
+            _check_leader_version(client)
         submit_planned_batches(client, other, batches, lambda *_: None)
         _check_batches_have_steps(client, batches)
         result.batch_count += len(records)
@@ -105,6 +108,17 @@ def _read_head_and_sequences(client: ApiClient, other: StoppedJob) -> tuple[int,
         head = _wait_for_queued_batches(client)
         if all(client.get_last_sequence(name) == sequences[name] for name in carried_names):
             return head, sequences
+
+
+def _check_leader_version(client: ApiClient) -> None:
+    """The request changes nothing. Release 5548648 refuses any without a predecessor job."""
+    try:
+        client.inherit_producers(Inheritance(()))
+    except InvalidInputError as error:
+        raise LivestageError(
+            "the leader cannot pass over the sequence numbers of the batches that are not submitted. "
+            f"Upgrade the coordinators to this version, and repeat the command ({error})"
+        ) from None
 
 
 def _check_batches_have_steps(client: ApiClient, batches: Sequence[PlannedBatch]) -> None:
