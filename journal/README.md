@@ -222,7 +222,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`tensorboard --every` stopped after a full disk](bugs/tensorboard-stops-after-full-disk.md)
 - [A revoked worker kept a warning](bugs/revoked-worker-keeps-warning.md)
 - [A coordinator's memory grew with each step](bugs/coordinator-memory-grows.md)
-- [A drain after an export waits for a checkpoint (open)](bugs/drain-after-export-waits-for-checkpoint.md)
+- [A drain after an export waited for a checkpoint](bugs/drain-after-export-waits-for-checkpoint.md)
 - [A wait for a witness was no stall](bugs/witness-wait-is-no-stall.md)
 - [A full disk beside another fault exceeds 30 s (open)](bugs/full-disk-beside-another-fault.md)
 - [A lagging survivor on a read-only disk was never copied](bugs/restarted-lagging-survivor-with-read-only-disk.md)
@@ -245,7 +245,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two learners of one host kept replacing each other](bugs/learners-of-one-host-replace-each-other.md)
 - [A drain got the spare whose disk was hung](bugs/drain-prefers-spare-with-hung-disk.md)
 - [Wrong results in two stages are repaired in series (open)](bugs/wrong-results-in-two-stages.md)
-- [A replaced learner is not reported](bugs/replaced-learner-is-not-reported.md)
+- [A replaced learner was not reported](bugs/replaced-learner-is-not-reported.md)
 - [A spare's cooldown let a reclaim take a stage](bugs/cooldown-starves-a-drain.md)
 - [A stage's only holder served a learner on its own host first](bugs/survivor-serves-its-own-host-first.md)
 - [A failed copy left a checkpoint](bugs/failed-copy-leaves-checkpoint.md)

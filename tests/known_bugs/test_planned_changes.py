@@ -1,16 +1,12 @@
 """P4: a planned change stalls training for at most 5 s, and its copy ends."""
 
 import statistics
-from dataclasses import replace
 
 import pytest
 
-from livestage.worker import pin_source
-from tests.known_bugs.stalls import assert_no_stall, measure_normal_step
-from tests.simulation import node as node_module
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
-from tests.simulation.test_planned_changes import ONE_STAGE, STATE_BYTES, are_released, assert_drain_ends
+from tests.simulation.test_planned_changes import are_released
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the successor still lags at the deadline")
@@ -35,22 +31,3 @@ def test_drain_with_a_notice_of_under_three_steps() -> None:
         simulation.scheduler.run_for(4 * normal_step_s)
         stall_s = max(simulation.service_times_s) - normal_step_s
         assert stall_s <= STALL_LIMIT_S, f"a step took {stall_s:.1f} s more than {normal_step_s:.1f} s"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint write yields its image only once")
-def test_drain_after_an_export_during_a_checkpoint_write(monkeypatch: pytest.MonkeyPatch) -> None:
-    """A write of the state takes 15 s."""
-    monkeypatch.setattr(pin_source, "MIN_EXTRA_IMAGE_BYTES", 0)
-    settings = replace(ONE_STAGE, server_count=3, holders_per_stage=2, checkpoint_interval_steps=8)
-    for delay_s in (0, 4, 8, 12):
-        with create_simulation(settings=settings) as simulation, monkeypatch.context() as patch:
-            simulation.warm_up()
-            patch.setattr(node_module, "DISK_BYTES_PER_S", STATE_BYTES / 7.5)
-            for node in simulation.cluster.workers:
-                node.disk_slowdown = 2
-            normal_step_s = measure_normal_step(simulation)
-            simulation.scheduler.run_for(delay_s)
-            simulation.start_export()
-            simulation.scheduler.run_for(3)
-            assert_drain_ends(simulation, 600, 200)
-            assert_no_stall(simulation, normal_step_s)

@@ -1,11 +1,13 @@
 """P4: a planned change stalls training for at most 5 s, and its copy ends."""
 
+import contextlib
+from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
 
 import pytest
 
-from livestage.protocol.messages import Role
+from livestage.protocol.messages import PinRelease, PinRequest, Role
 from livestage.protocol.nodes import WorkerConfig
 from livestage.worker import pin_source
 from tests.known_bugs.stalls import assert_no_stall, measure_normal_step
@@ -135,3 +137,54 @@ def test_export_ends_during_a_slow_copy(monkeypatch: pytest.MonkeyPatch, state_c
         client = simulation.start_export()
         simulation.wait_until(lambda: client.is_ended, 200, "scenario", "the end of the export")
         assert client.exporter.error is None
+
+
+@contextlib.contextmanager
+def create_stage_with_slow_checkpoints(server_count: int) -> Iterator[Simulation]:
+    """A write of the state takes 15 s, and a worker's memory fits one extra image."""
+    settings = replace(ONE_STAGE, server_count=server_count, holders_per_stage=2, checkpoint_interval_steps=8)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(pin_source, "MIN_EXTRA_IMAGE_BYTES", 0)
+        with create_simulation(settings=settings) as simulation:
+            simulation.warm_up()
+            patch.setattr(node_module, "DISK_BYTES_PER_S", STATE_BYTES / 7.5)
+            for node in simulation.cluster.workers:
+                node.disk_slowdown = 2
+            yield simulation
+
+
+def test_drain_after_an_export_during_a_checkpoint_write() -> None:
+    for delay_s in (0, 4, 8, 12):
+        with create_stage_with_slow_checkpoints(server_count=3) as simulation:
+            normal_step_s = measure_normal_step(simulation)
+            simulation.scheduler.run_for(delay_s)
+            simulation.start_export()
+            simulation.scheduler.run_for(3)
+            assert_drain_ends(simulation, 600, 200)
+            assert_no_stall(simulation, normal_step_s)
+
+
+def test_second_drain_during_a_checkpoint_write() -> None:
+    with create_stage_with_slow_checkpoints(server_count=5) as simulation:
+        normal_step_s = measure_normal_step(simulation)
+        leavers = simulation.cluster.get_holders(0)
+        for node in leavers:
+            simulation.scheduler.run_for(4)
+            simulation.operator.drain_workers([node.name], 600)
+        simulation.wait_until(lambda: are_released(simulation, leavers), 200, "scenario", "the releases")
+        assert_no_stall(simulation, normal_step_s)
+
+
+@pytest.mark.parametrize("is_member", [False, True])
+def test_checkpoint_ends_although_pins_keep_arriving(is_member: bool) -> None:
+    with create_stage_with_slow_checkpoints(server_count=2) as simulation:
+        holder, other_holder = simulation.cluster.get_holders(0)
+        peer = other_holder.name if is_member else "operator/1"
+        checkpointer = holder.process.machine.machine.session._keeper.checkpointer
+        first_head = simulation.history.head
+        for _ in range(20):
+            holder.receive(peer, PinRequest(0, simulation.history.head))
+            simulation.scheduler.run_for(3)
+            holder.receive(peer, PinRelease())
+            simulation.scheduler.run_for(3)
+        assert checkpointer.versions[-1] > first_head

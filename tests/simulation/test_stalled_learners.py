@@ -6,6 +6,7 @@ import pytest
 
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.node import Node
+from tests.simulation.profiles import run_seed
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
@@ -209,3 +210,8 @@ def test_drain_does_not_count_on_a_spare_with_a_hung_disk(has_healthy_spare: boo
         simulation.scheduler.run_for(4)
         assert are_released(simulation, [leaver]) == has_healthy_spare
         assert bool(cluster.get_status().drains_at_risk) != has_healthy_spare
+
+
+def test_replaced_unreachable_learner_is_reported() -> None:
+    """Its stage has a second holder shortly before the learner is cancelled."""
+    assert run_seed(961043).violation is None

@@ -29,6 +29,9 @@ from livestage.worker.context import StageContext
 from livestage.worker.report import FileKind, is_file_lost
 
 _MIN_UNCHANGED_FRACTION = 0.25
+MAX_EXPORT_YIELDS = 1
+MAX_COPY_YIELDS = 4
+"""How many writes in a row the pins of each kind can cancel. Without a limit, no checkpoint might end."""
 
 
 class CheckpointPhase(enum.Enum):
@@ -75,7 +78,8 @@ class Checkpointer:
         self.writing_version: int | None = None
         self._context = context
         self._retry_time = -math.inf
-        self._has_yielded = self._has_unchanged_chunks = False
+        self._has_unchanged_chunks = False
+        self._export_yield_count = self._copy_yield_count = 0
         self._obsolete_path: str | None = None
         while len(self.versions) > 1 and not all(
             step in record_steps for step in range(self.versions[0] + 1, self.versions[-1] + 1)
@@ -112,16 +116,20 @@ class Checkpointer:
             unchanged_count >= _MIN_UNCHANGED_FRACTION * task.image.descriptor.chunk_count
         )
         self.phase, self.writing_version = CheckpointPhase.IDLE, None
-        self._obsolete_path, self._has_yielded = None, False
+        self._obsolete_path = None
+        self._export_yield_count = self._copy_yield_count = 0
         self.versions.append(version)
         context.report.add_counts(checkpoint_bytes=written_bytes)
         context.report.clear_write_errors(FileKind.CHECKPOINT)
         context.outbox.log_event("checkpoint_written", version=version, chunk_bytes=written_bytes)
 
-    def yield_memory(self) -> None:
-        """Cancel the write in progress to free its image, unless the previous write ended that way."""
-        if not self._has_yielded:
-            self._has_yielded = True
+    def yield_memory(self, is_for_copy: bool) -> None:
+        """Cancel the write in progress to free its image for a pin, within the limit of that kind of pin."""
+        if is_for_copy and self._copy_yield_count < MAX_COPY_YIELDS:
+            self._copy_yield_count += 1
+            self.cancel_write()
+        elif not is_for_copy and self._export_yield_count < MAX_EXPORT_YIELDS:
+            self._export_yield_count += 1
             self.cancel_write()
 
     def cancel_write(self) -> None:

@@ -40,14 +40,17 @@ class _WriteSpill(SpillTask):
 
     stage: int
     version: int
-    image: StateImage
+    image: StateImage | None
+    """`None` if the task was stopped while it was queued behind another."""
     should_stop: bool = False
     """Unlike after a cancellation, the task's result tells when the image is free."""
     is_awaited: bool = False
     """A copy waits for the image's memory."""
 
     def run(self, file_system: FileSystem) -> None:
-        path, data = get_spill_path(self.stage, self.version), self.image.data
+        if (image := self.image) is None:
+            return
+        path, data = get_spill_path(self.stage, self.version), image.data
         for offset in range(0, len(data), _SPILL_WRITE_SIZE):
             if not (self.should_stop or self.is_cancelled):
                 file_system.write(path, offset, [data[offset : offset + _SPILL_WRITE_SIZE]])
@@ -184,6 +187,12 @@ class PinSource:
         """Return whether `version` can stay in memory beside the pins. `None` is any unpinned version."""
         return len(self._list_held_versions() - {None} | {version}) <= self._max_extra_count
 
+    def has_other_member_pin(self, version: int) -> bool:
+        """Return whether a member's pin holds an image in memory other than that of `version`."""
+        other_versions = self._server.get_pinned_images().keys() - {version}
+        leases = self._server.get_leased_versions()
+        return any(leased in other_versions and not is_operator(peer) for peer, leased in leases.items())
+
     def reserve_checkpoint_memory(self, version: int) -> bool:
         """Return whether a checkpoint of `version` can start. It waits for at most one spill."""
         has_waited = self._awaited_version not in (None, self._spilling_version)
@@ -218,7 +227,8 @@ class PinSource:
         return self._is_backup_source and version not in self._read_versions
 
     def _list_held_versions(self) -> set[int | None]:
-        return {*self._server.get_pinned_images(), self._spilling_version}
+        has_image = self._spill is not None and self._spill.image is not None
+        return {*self._server.get_pinned_images(), self._spilling_version if has_image else None}
 
     def _update_spills(self) -> None:
         """Delete the files of ended pins, and spill the oldest image before an update has to wait for it."""
@@ -235,6 +245,9 @@ class PinSource:
                 is_over_limit or self._spill.is_awaited or self._spill.version == self._awaited_version
             )
             self._spill.should_stop |= not is_needed or self._spill.version not in self.get_pinned_versions()
+            is_queued = self._context.outbox.get_running_task(self._spill.lane) is not self._spill
+            if self._spill.should_stop and is_queued:
+                self._spill.image = None
 
     def _has_disk_space(self) -> bool:
         """Step records keep the space of one state."""

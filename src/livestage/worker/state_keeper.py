@@ -75,7 +75,7 @@ class StateKeeper:
         """A checkpoint stays due until a write succeeds."""
         checkpointer, pins, version = self.checkpointer, self.pins, self._version
         if checkpointer.writing_version is not None and not pins.can_hold(checkpointer.writing_version):
-            checkpointer.yield_memory()
+            checkpointer.yield_memory(is_for_copy=pins.has_other_member_pin(checkpointer.writing_version))
         if self._image is None or not checkpointer.is_available:
             return
         if self._is_due(view) and pins.reserve_checkpoint_memory(version):

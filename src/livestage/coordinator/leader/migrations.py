@@ -56,6 +56,8 @@ class Migration:
     unstarted_s: float = 0.0
     """For how long commits have waited for the start of this learner's copy."""
     is_start_overdue: bool = False
+    has_failed_to_start: bool = False
+    """The start was overdue and has not happened since, even if commits no longer wait for it."""
     blocked_head: int = NO_VERSION
     """The head when the stage last lacked a second holder."""
     activity: object = None
@@ -258,13 +260,16 @@ class Migrations:
         has_checkpoint = worker.heartbeat is not None and worker.heartbeat.disk_stage == migration.stage
         chunk_size = choose_chunk_size(self._context.manifest.stages[migration.stage].state_bytes)
         is_receiving = bool(progress.sources) and progress.received_bytes < 2 * chunk_size
-        if is_awaited and not (has_checkpoint or progress.chunk_bytes or is_receiving):
+        has_started = bool(has_checkpoint or progress.chunk_bytes or is_receiving)
+        if is_awaited and not has_started:
             migration.unstarted_s += TIMEOUTS.tick_s
         else:
             migration.unstarted_s = 0.0
         repeat_count = self.get_last_stall(worker.member.name).repeat_count
         timeout_s = compute_backoff(COPY_START_TIMEOUT_S, repeat_count)
         migration.is_start_overdue = migration.unstarted_s > timeout_s
+        was_overdue = migration.has_failed_to_start or migration.is_start_overdue
+        migration.has_failed_to_start = was_overdue and not has_started
 
     def _find_link_phase(self, migration: Migration, worker: WorkerState) -> MigrationPhase:
         """A learner that cannot reach an adjacent stage is no replacement, even at the head."""
@@ -344,7 +349,8 @@ class Migrations:
         if migration.is_stalled and is_removed and member.incarnation == migration.member.incarnation:
             repeat_count = self.get_last_stall(member.name).repeat_count + 1
             self._stalls[member.name] = Stall(migration.stage, self._context.get_time(), repeat_count)
-        is_replaced = migration.is_stalled and member.is_retiring and not member.drain
+        has_problem = migration.is_stalled or migration.has_failed_to_start
+        is_replaced = has_problem and member.is_retiring and not member.drain
         if is_replaced and migration.phase is MigrationPhase.CONVERGING:
             # A short link drop makes a start overdue, so a cooldown would keep a healthy spare from a drain.
             message = f"{member.name}: {migration.describe_failure()}"
