@@ -224,7 +224,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A coordinator's memory grew with each step](bugs/coordinator-memory-grows.md)
 - [A drain after an export waited for a checkpoint](bugs/drain-after-export-waits-for-checkpoint.md)
 - [A wait for a witness was no stall](bugs/witness-wait-is-no-stall.md)
-- [A full disk beside another fault exceeds 30 s (open)](bugs/full-disk-beside-another-fault.md)
+- [The step after a repaired one waited for the same slow holder](bugs/full-disk-beside-another-fault.md)
 - [A lagging survivor on a read-only disk was never copied](bugs/restarted-lagging-survivor-with-read-only-disk.md)
 - [A layer that only masked rows used lost its momentum and decay](bugs/masked-microbatch-skips-parameter-update.md)
 - [A leader that no worker heard kept its lease](bugs/leader-without-witness-keeps-lease.md)

@@ -100,9 +100,12 @@ class Assignments:
         for index, work in enumerate(self._steps.pop(record.step, ())):
             if work.current != work.planned:
                 names = {name for names in work.planned.reducers for name in names} - {*record.voters[index]}
-                for worker in self._fleet.stages[index].holders:
+                stage = self._fleet.stages[index]
+                for worker in stage.holders:
                     if worker.is_responsive and worker.member.name in names:
                         self._avoided_holders[worker.member.name] = now + TIMEOUTS.absence_s
+                # The step that this commit makes runnable can start before the next `update_stages`.
+                self._update_layout(index, self._list_usable_holders(stage))
 
     def handle_vote(self, name: str, vote: Vote) -> None:
         is_candidate = name in self._avoided_holders and vote.shards
