@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import json
 import socket
 from types import SimpleNamespace
 from unittest import mock
@@ -152,21 +153,12 @@ def test_payload_in_any_buffer_is_sent_as_its_bytes(offline_client, batch):
 def test_cancelled_drain_ends_no_quarantine(offline_client, monkeypatch, drained_names):
     workers = [SimpleNamespace(name=name, is_quarantined=name != "drained") for name in ("a", "b", "drained")]
     monkeypatch.setattr(offline_client, "get_status", lambda: SimpleNamespace(workers=workers))
-    monkeypatch.setattr(offline_client, "uncordon_workers", uncordon_workers := mock.Mock())
+    offline_client.session.send_request.return_value.quarantined = ()
     quarantined_names = offline_client.cancel_drain(["a", *drained_names])
-    assert uncordon_workers.call_args_list == [mock.call([name]) for name in drained_names]
+    calls = [
+        call for call in offline_client.session.send_request.call_args_list if "/v1/uncordon" in call.args
+    ]
+    assert [json.loads(call.kwargs["body"])["workers"] for call in calls] == [
+        [name] for name in drained_names
+    ]
     assert quarantined_names == ["a"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The status and the cancel are two requests")
-def test_cancelled_drain_ends_no_quarantine_that_starts_meanwhile(offline_client, monkeypatch):
-    quarantined_names = set()
-
-    def get_status():
-        quarantined_names.add("a")
-        return SimpleNamespace(workers=[SimpleNamespace(name="a", is_quarantined=False)])
-
-    monkeypatch.setattr(offline_client, "get_status", get_status)
-    monkeypatch.setattr(offline_client, "uncordon_workers", quarantined_names.difference_update)
-    offline_client.cancel_drain(["a"])
-    assert quarantined_names == {"a"}

@@ -62,6 +62,30 @@ def test_flipped_bit_in_the_memory_of_a_holder(tmp_path, holder_count):
     run_fault_test(tmp_path, flip_weight_in_each_stage, holders_per_stage=holder_count * Setup().shard_count)
 
 
+def test_cancelled_drain_ends_no_quarantine_that_starts_meanwhile(tmp_path):
+    """The quarantine starts between the client's read of the status and its command."""
+
+    def cancel_drain_during_a_quarantine(run):
+        run.wait_for_steady_state()
+        victim = run.get_holders(0)[0]
+        earlier_status = run.client.get_status()
+
+        def is_quarantined():
+            return any(w.name == victim and w.is_quarantined for w in run.client.get_status().workers)
+
+        with run.hold_at_gate(run.get_holders(0), "forward") as arrivals:
+            flip_weight(arrivals[0])
+        run.wait_until(is_quarantined, "a quarantine")
+        with run.cluster.create_client() as client:
+            client.get_status = lambda: earlier_status
+            assert client.cancel_drain([victim]) == [victim]
+        assert is_quarantined()
+        run.client.uncordon_workers([victim])
+        run.wait_for_steady_state()
+
+    run_fault_test(tmp_path, cancel_drain_during_a_quarantine, holders_per_stage=3 * Setup().shard_count)
+
+
 def test_flipped_bit_in_a_chunk(tmp_path):
     """First in the image that a stage's only holder serves, then in a learner's partial copy."""
 

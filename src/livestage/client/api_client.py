@@ -260,11 +260,14 @@ class ApiClient:
     def cancel_drain(self, workers: Sequence[str]) -> list[str]:
         """Cancel the drains of `workers`. One that is already released becomes a spare.
 
-        Return those that are quarantined when the call starts, which stay out.
+        Return those that are quarantined, which stay out.
         """
+        # The leader of an earlier release ignores `keep_quarantines`.
         quarantined_names = {worker.name for worker in self.get_status().workers if worker.is_quarantined}
         if drained_names := [name for name in workers if name not in quarantined_names]:
-            self.uncordon_workers(drained_names)
+            request, query = api.UncordonRequest(tuple(drained_names)), {"keep_quarantines": "true"}
+            response = self._send_command("/v1/uncordon", api.UncordonResponse, request, query)
+            quarantined_names.update(response.quarantined)
         return [name for name in workers if name in quarantined_names]
 
     def revoke_certificate(self, name: str) -> None:
@@ -347,9 +350,15 @@ class ApiClient:
     def _send_control(self, request: api.ControlRequest) -> int:
         return self._send_command("/v1/controls", api.ControlResponse, request).step
 
-    def _send_command(self, path: str, response_type: type[T], request: api.OrderedRequest) -> T:
+    def _send_command(
+        self,
+        path: str,
+        response_type: type[T],
+        request: api.OrderedRequest,
+        query: Mapping[str, object] | None = None,
+    ) -> T:
         ticket = self._call("POST", "/v1/tickets", api.TicketResponse).ticket
-        return self._post(path, response_type, msgspec.structs.replace(request, ticket=ticket))
+        return self._post(path, response_type, msgspec.structs.replace(request, ticket=ticket), query)
 
     def _poll_commits(
         self, first_step: int, limit: int, wait_deadline: float, deadline: float
@@ -361,10 +370,15 @@ class ApiClient:
             if commits or time.monotonic() >= wait_deadline:
                 return commits
 
-    def _post(self, path: str, response_type: type[T], request: msgspec.Struct) -> T:
-        return self._call(
-            "POST", path, response_type, body=msgspec.json.encode(request, enc_hook=_convert_scalar)
-        )
+    def _post(
+        self,
+        path: str,
+        response_type: type[T],
+        request: msgspec.Struct,
+        query: Mapping[str, object] | None = None,
+    ) -> T:
+        body = msgspec.json.encode(request, enc_hook=_convert_scalar)
+        return self._call("POST", path, response_type, query, body)
 
     def _call(
         self,

@@ -373,18 +373,30 @@ class Coordinator:
         return leader.membership.get_forecast().get_statuses(workers)
 
     def uncordon_workers(
-        self, workers: Sequence[str], callback: ResultCallback[None], order: CommandOrder = _ARRIVAL_ORDER
+        self,
+        workers: Sequence[str],
+        callback: ResultCallback[tuple[str, ...]],
+        order: CommandOrder = _ARRIVAL_ORDER,
+        keep_quarantines: bool = False,
     ) -> None:
-        """Cancel the drain or quarantine of each worker, and return a released one to the fleet."""
+        """Cancel the drain or quarantine of each worker, and return a released one to the fleet.
+
+        `callback` receives those of `workers` that are quarantined afterwards.
+        """
 
         def cancel_drains(roster: Roster) -> None:
             for name in filter(roster.servers.__contains__, workers):
-                drains.cancel_drain(roster, roster.servers[name])
+                if not (keep_quarantines and roster.servers[name].member.drain is DrainKind.QUARANTINE):
+                    drains.cancel_drain(roster, roster.servers[name])
 
-        def uncordon(leader: Leader, done: ResultCallback[None]) -> None:
+        def list_quarantined_workers(leader: Leader) -> tuple[str, ...]:
+            members = (leader.fleet.workers[name].member for name in workers if name in leader.fleet.workers)
+            return tuple(member.name for member in members if member.drain is DrainKind.QUARANTINE)
+
+        def uncordon(leader: Leader, done: ResultCallback[tuple[str, ...]]) -> None:
             _check_workers(leader, workers)
             command = Command(CommandKind.UNCORDON, tuple(workers))
-            respond = _map_result(done, lambda _: None)
+            respond = _map_result(done, lambda _: list_quarantined_workers(leader))
             _request_roster_edit(leader, _create_request(leader, command, order, respond), cancel_drains)
 
         self._run_request(uncordon, callback)

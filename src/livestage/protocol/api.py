@@ -108,6 +108,11 @@ class UncordonRequest(OrderedRequest, frozen=True):
     workers: WorkerNames
 
 
+class UncordonResponse(Struct, frozen=True, omit_defaults=True):
+    quarantined: tuple[str, ...] = ()
+    """The workers of the request that stay quarantined."""
+
+
 class DrainRequest(OrderedRequest, frozen=True):
     workers: WorkerNames
     deadline_s: Annotated[float, Meta(ge=0, le=7 * 86400)] = 60.0

@@ -85,6 +85,11 @@ class _CommitsQuery(Struct, forbid_unknown_fields=True):
     wait_s: _WaitSeconds = 0.0
 
 
+class _UncordonQuery(Struct, forbid_unknown_fields=True):
+    keep_quarantines: bool = False
+    """It is not in the body, where the leader of an earlier release would refuse it."""
+
+
 class _RecordQuery(Struct, forbid_unknown_fields=True):
     step: api.PositiveCount
 
@@ -374,10 +379,13 @@ class ClusterRoutes:
 
     async def _uncordon_workers(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.UncordonRequest)
-        await await_callback(
-            partial(self._coordinator.uncordon_workers, body.workers, order=_get_order(request, body))
+        keep_quarantines = parse_query(request, _UncordonQuery).keep_quarantines
+        quarantined_names: tuple[str, ...] = await await_callback(
+            lambda done: self._coordinator.uncordon_workers(
+                body.workers, done, _get_order(request, body), keep_quarantines
+            )
         )
-        return create_json_response({})
+        return create_json_response(api.UncordonResponse(quarantined_names))
 
     async def _recover_stages(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.RecoverRequest)
