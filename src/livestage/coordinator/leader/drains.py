@@ -21,6 +21,8 @@ CATCH_UP_FACTOR = 1.5
 
 def start_drain(roster: Roster, server: Server, kind: DrainKind, timeout_s: float | None) -> None:
     """Start a drain, or shorten a running one."""
+    if kind is DrainKind.OPERATOR:
+        _advance_passed_deadlines(roster, server)
     member = server.member
     if member.role is Role.RELEASED:
         if kind is DrainKind.OPERATOR:  # The worker may have restarted without having registered.
@@ -41,6 +43,13 @@ def start_drain(roster: Roster, server: Server, kind: DrainKind, timeout_s: floa
     is_hidden_by_signal = kind is DrainKind.OPERATOR and member.has_signal_deadline
     if is_hidden_by_signal and _is_earlier(deadline, member.operator_deadline):
         roster.update_member(server, None, operator_deadline=deadline)
+
+
+def _advance_passed_deadlines(roster: Roster, server: Server) -> None:
+    """A restart after a deadline ends the drain, which one that preceded this command must not."""
+    for field in ("drain_deadline", "operator_deadline"):
+        if (deadline := getattr(server.member, field)) is not None and deadline < roster.unix_time:
+            roster.update_member(server, None, **{field: roster.unix_time})
 
 
 def _is_earlier(deadline: float, old_deadline: float | None) -> bool:

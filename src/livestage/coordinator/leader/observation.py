@@ -112,12 +112,13 @@ def register_worker(roster: Roster, name: str, heartbeat: Heartbeat) -> None:
 
 
 def _has_restart_ended_drain(member: Member, start_unix_time: float) -> bool:
-    """A process that started before the release or the deadline is drained too, however late it registers."""
+    """A process that started before the release and the deadline is drained, however late it registers."""
     if member.drain is DrainKind.QUARANTINE:
         return False
-    end_unix_time = member.migration_time if member.role is Role.RELEASED else member.drain_deadline
-    return member.drain is DrainKind.SIGNAL or (
+    release_unix_time = member.migration_time if member.role is Role.RELEASED else None
+    return member.drain is DrainKind.SIGNAL or any(
         end_unix_time is not None and start_unix_time >= end_unix_time
+        for end_unix_time in (release_unix_time, member.drain_deadline)
     )
 
 
