@@ -4,9 +4,10 @@ import statistics
 
 import pytest
 
+from tests.known_bugs.stalls import assert_no_stall, measure_normal_step
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
-from tests.simulation.test_planned_changes import are_released
+from tests.simulation.test_planned_changes import are_released, create_stage_with_slow_checkpoints
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the successor still lags at the deadline")
@@ -31,3 +32,15 @@ def test_drain_with_a_notice_of_under_three_steps() -> None:
         simulation.scheduler.run_for(4 * normal_step_s)
         stall_s = max(simulation.service_times_s) - normal_step_s
         assert stall_s <= STALL_LIMIT_S, f"a step took {stall_s:.1f} s more than {normal_step_s:.1f} s"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="updates wait for the spill of the copy's pin")
+def test_export_during_a_copy_with_slow_disks() -> None:
+    with create_stage_with_slow_checkpoints(server_count=3) as simulation:
+        normal_step_s = measure_normal_step(simulation)
+        simulation.scheduler.run_for(4)
+        simulation.operator.drain_workers([simulation.cluster.get_holders(0)[0].name], 600)
+        simulation.scheduler.run_for(3)
+        simulation.start_export()
+        simulation.scheduler.run_for(40)
+        assert_no_stall(simulation, normal_step_s)
