@@ -9,6 +9,7 @@
   A spill that is stopped before it starts releases its image at once.
 - **Tests:** `test_drain_after_an_export_during_a_checkpoint_write`, `test_second_drain_during_a_checkpoint_write`, and
   `test_checkpoint_ends_although_pins_keep_arriving`, which fails without the limits.
+- **On real processes,** at a scale of 1:10 with writes of 15 s, the stall fell from 8.6 to 0.2 s, in one run each.
 - **Cost:** a series of copies can postpone a checkpoint by four partial writes, which lengthens a restart in that time. A fifth copy within
   one such series still waits.
 - **Failed attempt:** the separate limits alone left a stall of 8.4 s in the simulator, because of the queued spill.

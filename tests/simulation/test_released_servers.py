@@ -34,7 +34,7 @@ def test_only_a_restart_after_the_release_ends_a_drain(has_signal: bool) -> None
         wait_for_setup(simulation, lambda: node in cluster.get_holders(0), "a return")
 
 
-@pytest.mark.parametrize("second_drain", [None, "before_release", "after_release"])
+@pytest.mark.parametrize("second_drain", [None, "before_restart", "before_release", "after_release"])
 def test_restart_after_the_deadline_ends_a_drain_that_is_released_meanwhile(second_drain: str | None) -> None:
     """The leader hears the new process only after the release. A later drain applies to that process."""
     with create_simulation(settings=Settings(server_count=4, holders_per_stage=2)) as simulation:
@@ -46,6 +46,9 @@ def test_restart_after_the_deadline_ends_a_drain_that_is_released_meanwhile(seco
         simulation.faults.disconnect_nodes([node])
         cluster.kill_node(node)
         simulation.scheduler.run_for(2)
+        if second_drain == "before_restart":
+            simulation.operator.drain_workers([node.name], 600)
+            simulation.scheduler.run_for(2)
         cluster.start_node(node)
         simulation.scheduler.run_for(2)
         if second_drain == "before_release":

@@ -20,9 +20,9 @@ CATCH_UP_FACTOR = 1.5
 
 
 def start_drain(roster: Roster, server: Server, kind: DrainKind, timeout_s: float | None) -> None:
-    """Start a drain, or shorten a running one."""
+    """Start a drain, or shorten a running one. An operator's drain replaces a deadline that has passed."""
     if kind is DrainKind.OPERATOR:
-        _advance_passed_deadlines(roster, server)
+        _clear_passed_deadline(roster, server)
     member = server.member
     if member.role is Role.RELEASED:
         if kind is DrainKind.OPERATOR:  # The worker may have restarted without having registered.
@@ -45,11 +45,11 @@ def start_drain(roster: Roster, server: Server, kind: DrainKind, timeout_s: floa
         roster.update_member(server, None, operator_deadline=deadline)
 
 
-def _advance_passed_deadlines(roster: Roster, server: Server) -> None:
-    """A restart after a deadline ends the drain, which one that preceded this command must not."""
-    for field in ("drain_deadline", "operator_deadline"):
-        if (deadline := getattr(server.member, field)) is not None and deadline < roster.unix_time:
-            roster.update_member(server, None, **{field: roster.unix_time})
+def _clear_passed_deadline(roster: Roster, server: Server) -> None:
+    """A restart after the deadline ends a drain, so an earlier command's must not apply to a new one."""
+    field = "operator_deadline" if server.member.has_signal_deadline else "drain_deadline"
+    if (deadline := getattr(server.member, field)) is not None and deadline < roster.unix_time:
+        roster.update_member(server, None, **{field: None})
 
 
 def _is_earlier(deadline: float, old_deadline: float | None) -> bool:
