@@ -638,6 +638,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`forecast --job` refused a buffer that starts as `None`](bugs/forecast-refuses-assigned-buffer.md)
 - [`forecast --job` computed a trained buffer again](bugs/forecast-recomputes-trained-buffer.md)
 - [`YYYYWW` times continued to week 60](bugs/forecast-week-numbers.md)
+- [A UTC offset in minutes was read as hours and minutes](bugs/offset-in-minutes.md)
+- [An error advised `--id-column` for a column of clock times](bugs/id-advice-for-clock-column.md)
+- [A part in a shared `olddir` fits two writers (not changed)](bugs/shared-olddir-part-is-ambiguous.md)
+- [A site's zone or a busy hour changed the time of a row](bugs/descriptive-column-changes-time.md)
+- [A successor from weights without metadata accepts the old feed (open)](bugs/resized-successor-accepts-old-feed.md)
 - [Monthly forecasts kept the last day of February](bugs/forecast-day-of-month.md)
 - [`forecast` wrote past times after rows without a value](bugs/forecast-ignores-trailing-gap.md)
 - [`submit_batch` raised `ValueError` for an array](bugs/array-payload-raises-value-error.md)

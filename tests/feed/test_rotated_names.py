@@ -7,6 +7,7 @@ import pytest
 
 from livestage.feed import source_reader, sources
 from livestage.feed.sources import SourceChangedError
+from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import HEADER, append_text, format_rows
 from tests.feed.test_file_identity import Trial, compress_file, copy_and_truncate, replace_file
 
@@ -146,3 +147,20 @@ def test_replaced_file_stops_a_following_feed_if_no_rotated_copy_appears(trial, 
     with pytest.raises(SourceChangedError, match=r"--new-file a\.csv"):
         trial.follow_spool(*[lambda: replace_file(path, HEADER + format_rows(12, 20))] * 10)
     assert trial.list_indices() == list(range(10))
+
+
+@pytest.mark.parametrize(("near_name", "far_name"), [("a.csv", "site/a.csv"), ("x/a.csv", "y/z/a.csv")])
+def test_file_takes_no_header_from_a_part_that_is_nearer_to_another_writer(trial, near_name, far_name):
+    texts = {
+        near_name: HEADER + format_rows(0, 10),
+        "old/a.csv.1": HEADER + format_rows(10, 20),
+        far_name: format_exchanged_rows(20, 30),
+    }
+    for name, text in texts.items():
+        (path := trial.spool / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+    with pytest.raises(InvalidInputError, match="Add a header"):
+        trial.run_feed()
+    path.write_text("value,time\n" + text)
+    trial.run_feed()
+    assert sorted(trial.list_indices()) == list(range(30))

@@ -226,3 +226,22 @@ def test_daily_rows_with_composite_ids_ignore_peak_start(tmp_path, time_name, st
     ]
     all_series = load_series(write_table(tmp_path / "a.csv", f"{time_name},site,cell,peak_start,load", rows))
     assert [(s.interval_s, s.slots.tolist()) for s in all_series] == [(86_400, list(range(96)))] * len(ids)
+
+
+@pytest.mark.parametrize(("header", "pattern"), [("date,rop_start", "%H:%M"), ("time,hour", "%H")])
+def test_error_for_files_with_one_poll_names_the_columns_to_rename(tmp_path, header, pattern):
+    def write_polls(title):
+        for index in range(23, 120):
+            row = (format_time(index // 24, 86_400), format_time(index, 3600, pattern), "a", 5 + index % 7)
+            write_table(
+                tmp_path / format_time(index, 3600, "pm_%Y%m%d_%H%M.csv"), f"{title},cell,load", [row]
+            )
+
+    write_polls(header)
+    with pytest.raises(InvalidInputError, match="rename the columns to `date` and `start_time` or `hour`"):
+        load_series(tmp_path)
+    for merge_files in (False, True):
+        with pytest.raises(InvalidInputError):
+            load_series(tmp_path, CsvOptions(id_columns=("cell",), merge_files=merge_files))
+    write_polls("date,hour" if pattern == "%H" else "date,start_time")
+    assert [(series.interval_s, len(series.slots)) for series in load_series(tmp_path)] == [(3600, 97)]

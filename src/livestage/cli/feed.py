@@ -97,7 +97,8 @@ def check_resubmission(
     It then accepts only a stated producer that no other job had, which declares that the input is new. A job
     from a weights-only export need not be a successor, so there the producer need not be stated.
     """
-    if not manifest.initial_snapshot_digests and manifest.initial_snapshot_step is msgspec.UNSET:
+    is_export = bool(manifest.initial_snapshot_digests) or manifest.initial_snapshot_step is not msgspec.UNSET
+    if not is_export and manifest.config.initial_snapshot is None:
         return
     last_sequence = client.get_last_sequence(producer)
     if client.get_predecessor_job_ids():
@@ -113,7 +114,7 @@ def check_resubmission(
         for path in state_directory.glob(f"*/{producer}{suffix}")
     )
     is_new_input = not is_in_other_job and (is_producer_stated or not manifest.initial_snapshot_digests)
-    if not is_new_input and not last_sequence:
+    if is_export and not is_new_input and not last_sequence:
         raise InvalidInputError(
             f"this job continues another job's state, and producer {producer!r} may have fed these rows "
             "there. Run `livestage log resubmit` first. To train on this source from its start, pass a "

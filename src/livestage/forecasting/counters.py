@@ -70,7 +70,7 @@ def is_64_bit_name(metric: str) -> bool:
 
 def compute_increases(times: FloatArray, values: FloatArray) -> FloatArray:
     """Return the increase from each value to the next, or NaN if unknown. `times` increase strictly."""
-    is_failed = values == FAILED_POLL
+    is_failed = _mark_failed_polls(values)
     values = np.where(is_failed, 0, values)
     increases, durations = np.diff(values), np.diff(times)
     decreases = np.flatnonzero(increases < 0)
@@ -97,6 +97,11 @@ def compute_increases(times: FloatArray, values: FloatArray) -> FloatArray:
     missed = np.flatnonzero(_mark_missed_polls(durations))
     increases[missed[_compute_highest_increases(times, values, missed) >= modulus]] = np.nan
     return increases
+
+
+def _mark_failed_polls(values: FloatArray) -> NDArray[np.bool_]:
+    """An unsigned 64-bit field has 2^64 - 1 for `FAILED_POLL`, which `float64` rounds to 2^64."""
+    return np.asarray((values == FAILED_POLL) | (values == COUNTER_MODULI[1]))
 
 
 def add_wraps_within_slots(
@@ -214,7 +219,7 @@ def _matches_name(pattern: re.Pattern[str], metric: str) -> bool:
 
 def _select_valid_polls(times: FloatArray, values: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Omit repeated times, the value -1, and the value 0 if it is rare enough to be a failed poll."""
-    is_valid, is_failed = (np.diff(times, prepend=-np.inf) > 0) & (values != FAILED_POLL), values == 0
+    is_valid, is_failed = (np.diff(times, prepend=-np.inf) > 0) & ~_mark_failed_polls(values), values == 0
     if is_failed.mean() < 1 / 3:
         is_valid &= ~is_failed
     return times[is_valid], values[is_valid]

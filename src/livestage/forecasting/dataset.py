@@ -12,6 +12,7 @@ from livestage.feed.csv_reader.cells import Column
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
+from livestage.feed.csv_reader.time_columns import is_clock_name
 from livestage.feed.notices import Notices
 from livestage.feed.source_reader import read_all_rows
 from livestage.feed.sources import Source, open_source
@@ -44,6 +45,7 @@ from livestage.forecasting.series_store import (
     StoredObservations,
     split_observations,
 )
+from livestage.forecasting.time_scales import SECONDS_PER_DAY
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 from livestage.protocol.errors import InvalidInputError
 
@@ -315,8 +317,15 @@ def _check_hidden_ids(
     if hidden := sorted(filter(shares.__getitem__, shares), key=lambda name: -shares[name]):
         names = [name.removeprefix(AUXILIARY_PREFIX) for name in hidden]
         id_columns = items[hidden[0]].id_columns
+        problem = f"column {names[0]!r} is not read as an id, but its values share the slots of one series"
+        item, times = items[hidden[0]], samples[hidden[0]].times
+        if is_clock_name(names[0]) and item.has_dates and not (times % SECONDS_PER_DAY).any():
+            problem += (
+                f". If it has the clock times of column {item.time_column!r}, no option applies: rename the "
+                "columns to `date` and `start_time` or `hour`. A feed then needs a new --producer"
+            )
         raise create_id_error(
-            f"column {names[0]!r} is not read as an id, but its values share the slots of one series",
+            problem,
             id_columns,
             names,
             len(identifiers[samples[hidden[0]].id_indices[0]]) > len(id_columns),

@@ -12,7 +12,13 @@ from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.tables import get_sample_cells
 from livestage.feed.csv_reader.time_ambiguity import MIDNIGHT, detect_sql_dates
 from livestage.feed.csv_reader.times import COMPACT_DATE, has_time_part, is_clock_time
-from livestage.feed.csv_reader.zones import REGION_CODE, find_zone, is_zone
+from livestage.feed.csv_reader.zones import (
+    REGION_CODE,
+    find_minute_count,
+    find_title_zone,
+    find_zone,
+    is_zone,
+)
 from livestage.protocol.errors import InvalidInputError
 
 UNIX_TIME = re.compile(r"1\d{9}(\d{3}){0,3}(\.\d*)?")
@@ -36,6 +42,8 @@ _ROW_ID_NAME = re.compile(r"(row|record|sample)_?id")
 _DURATION_NAME = re.compile(
     r"duration|elapsed|(^|_)(avg|average|mean|total|dur|length|delay|latency|(up|down|hold|wait|talk)_?time)(_|$)"
 )
+_PEAK_NAME = re.compile(r"(^|_)(peak|busy|busiest|bh|max|maximum|minimum)(_|$|hour|time)")
+_UTC_PREFIX = re.compile(r"(utc|gmt)_?(date|time)")
 _COMPACT_CLOCK = re.compile(r"([01]\d|2[0-3])([0-5]\d){1,2}")
 _CLOCK_PART = re.compile(r"\d\d?")
 _DATE_LIKE_NUMBER = re.compile(
@@ -81,8 +89,11 @@ def complete_time_column(
         time = replace(sql_time, has_sql_dates=True)
     records = zip(*map(header.list_sample_cells, time.indices), strict=False)
     indices = time.indices
-    if not any(has_time_part(text, "zone") for text in map(time.join_cells or " ".join, records)):
-        zones = _list_columns(samples, _ZONE_NAME, find_zone if header.is_legacy else _is_zone_cell)
+    texts = list(map(time.join_cells or " ".join, records))
+    has_title_offset = not header.is_legacy and any(_has_offset(header.titles[index]) for index in indices)
+    if not has_title_offset and not any(has_time_part(text, "zone") for text in texts):
+        is_zone_cell = partial(_is_zone_cell, any(has_time_part(text, "hour") for text in texts))
+        zones = _list_columns(samples, _ZONE_NAME, find_zone if header.is_legacy else is_zone_cell)
         if options.ambiguous_zone is None:
             for column in [
                 c for c in zones if c.name == "zone" and all(map(REGION_CODE.fullmatch, samples[c]))
@@ -92,6 +103,17 @@ def complete_time_column(
                     time = replace(time, region_index=column.indices[0])
         indices += zones[0].indices if zones else ()
     return replace(time, kind=ColumnKind.TIME, indices=indices)
+
+
+def _has_offset(title: str) -> bool:
+    """Whether `title` states UTC or an offset from it. A name such as CET may also stand for summer time."""
+    return bool(re.search("utc|gmt", find_title_zone(title) or "", re.IGNORECASE)) or bool(
+        _UTC_PREFIX.match(normalize_name(title))
+    )
+
+
+def is_clock_name(name: str) -> bool:
+    return any(pattern.fullmatch(name) for pattern in (_CLOCK_NAME, _HOUR_NAME, _MINUTE_NAME))
 
 
 def _may_be_id(header: Header, column: Column) -> bool:
@@ -115,8 +137,10 @@ def _has_sql_dates(header: Header, time: Column, id_indices: Sequence[int]) -> b
     )
 
 
-def _is_zone_cell(cell: str) -> bool:
+def _is_zone_cell(has_clock: bool, cell: str) -> bool:
     """A region such as `West` is a time zone's abbreviation only in capitals."""
+    if has_clock and find_minute_count(cell):
+        return True
     return is_zone(cell) and (cell.isupper() or cell.lower() not in ("west", "wet"))
 
 
@@ -140,14 +164,19 @@ def _add_clock_columns(
         samples = {
             column: cells
             for column, cells in samples.items()
-            if any(name.fullmatch(column.name) for name in (_CLOCK_NAME, _HOUR_NAME, _MINUTE_NAME))
+            if is_clock_name(column.name)
             and (is_date_name or "local" not in column.name)
             and (has_sql_dates or not _OTHER_START_NAME.fullmatch(column.name))
         }
     clocks, width = _list_columns(samples, ANY_TEXT, partial(is_clock_time, is_legacy=is_legacy)), 0
     if not is_legacy:
         clocks = [column for column in clocks if not _DURATION_NAME.search(column.name)]
-        clocks.sort(key=lambda column: not _CLOCK_NAME.fullmatch(column.name))
+        if not has_clock:
+            clocks = [column for column in clocks if not _PEAK_NAME.search(column.name)]
+        other_zone = "local" if "utc" in time.name else "utc" if "local" in time.name else None
+        clocks.sort(
+            key=lambda c: (bool(other_zone and other_zone in c.name), not _CLOCK_NAME.fullmatch(c.name))
+        )
     clocks = clocks[:1]
     if not clocks and (hours := _list_columns(samples, _HOUR_NAME, _CLOCK_PART.fullmatch)):
         clocks = hours[:1] + _list_columns(samples, _MINUTE_NAME, _CLOCK_PART.fullmatch)[:1]

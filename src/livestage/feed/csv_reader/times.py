@@ -16,7 +16,13 @@ from livestage.feed.csv_reader.time_ambiguity import (
     check_day_first,
     detect_time_ranges,
 )
-from livestage.feed.csv_reader.zones import find_title_zone, find_zone, is_ambiguous_zone, is_zone
+from livestage.feed.csv_reader.zones import (
+    find_minute_count,
+    find_title_zone,
+    find_zone,
+    is_ambiguous_zone,
+    is_zone,
+)
 
 AMBIGUITY_REASON = "is a date whose order of day and month is ambiguous; pass --date-order dmy, mdy or ymd"
 CLOCK_TIME = re.compile(r"\d{1,2}:\d\d(:\d\d([.,]\d+)?)?( ?[ap]m)?", re.IGNORECASE)
@@ -173,7 +179,7 @@ class TimeConverter:
             if options.date_order is DateOrder.YEAR_FIRST and (match := SHORT_YEAR_DATE.fullmatch(text)):
                 text = "".join(match.group(3, 2, 1, 4))
             try:
-                return _convert_time(text, order, zone, options.ambiguous_zone)
+                return _convert_time(text, order, zone, options.ambiguous_zone, checks_minutes=True)
             except CellError as error:
                 error.cell = cell
                 raise
@@ -185,8 +191,8 @@ class TimeConverter:
         return next(filter(find_zone, zones) if column.is_legacy else zones, "UTC")
 
 
-def _resolve_zone(cell: str, text: str, ambiguous_zone: str | None) -> tzinfo | None:
-    if (zone := find_zone(text)) or not is_ambiguous_zone(text):
+def _resolve_zone(cell: str, text: str, ambiguous_zone: str | None, may_be_minutes: bool) -> tzinfo | None:
+    if not may_be_minutes and ((zone := find_zone(text)) or not is_ambiguous_zone(text)):
         return zone
     if ambiguous_zone is None:
         raise CellError(
@@ -198,7 +204,11 @@ def _resolve_zone(cell: str, text: str, ambiguous_zone: str | None) -> tzinfo | 
 
 
 def _convert_time(
-    cell: str, order: DateOrder, default_zone: str = "UTC", ambiguous_zone: str | None = None
+    cell: str,
+    order: DateOrder,
+    default_zone: str = "UTC",
+    ambiguous_zone: str | None = None,
+    checks_minutes: bool = False,
 ) -> float:
     date = split_date(cell, order)
     clock = date and _CLOCK_AND_ZONE.fullmatch(date.rest)
@@ -208,7 +218,9 @@ def _convert_time(
         raise CellError(cell, "is not a date such as 2024-01-31 18:00")
     if date.month > 12 or date.day > 31:
         raise CellError(cell, f"is not a valid date if its month is {date.month} and its day is {date.day}")
-    zone = _resolve_zone(cell, clock["zone"] or default_zone, ambiguous_zone)
+    zone_text = clock["zone"] or default_zone
+    minute_count = find_minute_count(zone_text) if checks_minutes else None
+    zone = _resolve_zone(cell, zone_text, ambiguous_zone, minute_count is not None)
     if zone is None:
         raise CellError(
             cell,
@@ -221,7 +233,19 @@ def _convert_time(
         raise CellError(cell, "is not a valid date and time") from error
     if zone is not UTC and time.utcoffset() != time.replace(fold=1).utcoffset():
         raise CellError(cell, f"is skipped or repeated by a clock change in {zone}; write it with its offset")
+    if minute_count and not _has_offset(time, zone_text, minute_count):
+        raise CellError(
+            cell,
+            f"has the offset {zone_text!r}, which --ambiguous-zone {ambiguous_zone} does not have then; "
+            "pass a name such as America/New_York, or write each offset as -05:00",
+        )
     return (time - _EPOCH) // _MICROSECOND
+
+
+def _has_offset(time: datetime, text: str, minute_count: int) -> bool:
+    """Whether `text` is the offset of `time`, in minutes with either sign, or in hours and minutes."""
+    offset, zone = timedelta(minutes=minute_count), find_zone(text)
+    return time.utcoffset() in (offset, -offset, zone and zone.utcoffset(time))
 
 
 def _convert_clock(clock: re.Match[str]) -> timedelta:

@@ -47,6 +47,7 @@ _OFFSET = re.compile(
     r"(?: [A-Z]{2,5}| [-+]\d+| ?\(.*\)| ?\[.*\])?",  # A name after the offset only repeats it.
     re.IGNORECASE | re.ASCII,
 )
+_SIGNED_NUMBER = re.compile(r"[(\[]?[-+\u2212\u2013]([1-9]\d\d)[)\]]?", re.ASCII)
 _DATABASE_NAME = re.compile(r"[A-Z][A-Za-z]+(/[A-Z][\w+-]+){1,2}", re.ASCII)
 
 
@@ -66,6 +67,12 @@ def find_zone(text: str) -> tzinfo | None:
         except (zoneinfo.ZoneInfoNotFoundError, OSError):
             return None
     return _ZONES.get(text.upper())
+
+
+def find_minute_count(text: str) -> int | None:
+    """Return 300 for `-300`, which may be an offset in minutes. Programs differ in its sign."""
+    count = int(match[1]) if (match := _SIGNED_NUMBER.fullmatch(text)) else 0
+    return count if 0 < count <= 14 * 60 and not count % 15 else None
 
 
 def is_ambiguous_zone(text: str) -> bool:

@@ -1,0 +1,40 @@
+"""A job from a weights file without an export's metadata may be a successor, or a second fine-tuning run."""
+
+import contextlib
+from types import SimpleNamespace
+from unittest import mock
+
+import msgspec
+import pytest
+
+from livestage.cli.feed import READ_LOG_SUFFIX, check_resubmission
+from livestage.protocol.errors import InvalidInputError
+
+
+def is_feed_accepted(state_directory, predecessor_ids, last_sequence):
+    (state_directory / "old").mkdir()
+    (state_directory / "old" / f"feed-a{READ_LOG_SUFFIX}").touch()
+    client = mock.Mock()
+    client.get_last_sequence.return_value = last_sequence
+    client.get_predecessor_job_ids.return_value = predecessor_ids
+    client.get_predecessor_sequences.return_value = [10] * len(predecessor_ids)
+    manifest = SimpleNamespace(
+        job_id="new",
+        config=SimpleNamespace(initial_snapshot="resized.safetensors"),
+        initial_snapshot_digests=msgspec.UNSET,
+        initial_snapshot_step=msgspec.UNSET,
+    )
+    with contextlib.suppress(InvalidInputError):
+        check_resubmission(client, manifest, state_directory, "feed-a", False)
+        return True
+    return False
+
+
+@pytest.mark.parametrize("last_sequence", [8, 10])
+def test_feed_waits_for_the_end_of_log_resubmit(tmp_path, last_sequence):
+    assert is_feed_accepted(tmp_path, ["old"], last_sequence) == (last_sequence == 10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second fine-tuning run has the same inputs")
+def test_successor_from_weights_without_metadata_refuses_the_old_producer(tmp_path):
+    assert not is_feed_accepted(tmp_path, [], 0)
