@@ -13,6 +13,7 @@ import signal
 import sys
 from collections.abc import Sequence
 
+from livestage.executor.hash_seed import restart_with_fixed_hash_seed
 from livestage.protocol.errors import LivestageError
 
 EXIT_FAILURE = 1
@@ -63,6 +64,19 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
     },
 }
 COMMANDS = [name for group in COMMAND_GROUPS.values() for name in group]
+_MODEL_COMMANDS = (
+    "check",
+    "cluster",
+    "demo",
+    "init",
+    "log",
+    "recover",
+    "replay",
+    "rollback",
+    "scenario",
+    "update",
+)
+"""These build stages, or fork the processes that do."""
 
 
 def format_help() -> str:
@@ -101,6 +115,8 @@ def main(arguments: Sequence[str] | None = None) -> None:
         hint = f"Did you mean {matches[0]!r}?" if matches else "See `livestage --help`."
         print(f"error: no command {name!r}. {hint}", file=sys.stderr)
         sys.exit(EXIT_USAGE)
+    if arguments is None and name in _MODEL_COMMANDS:
+        restart_with_fixed_hash_seed()
     atexit.register(
         gc.freeze
     )  # The collections at interpreter exit take a quarter of a short command's time.

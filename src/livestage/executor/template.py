@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from livestage.executor.channel import create_socket_pair
+from livestage.executor.hash_seed import HASH_SEED_VARIABLES, has_fixed_hash_seed
 from livestage.executor.lifetime import DRAIN_SIGNALS, describe_exit_code, fork_child
 from livestage.executor.messages import PING
 from livestage.protocol.errors import LivestageError
@@ -62,7 +63,7 @@ class ExecutorTemplate:
         should_fork: bool = False,
         should_restart: bool = True,
     ) -> None:
-        """`should_fork` shares the caller's imports with the first process.
+        """`should_fork` shares the caller's imports with the first process, if its hash seed fits the job.
 
         The caller must then have one thread, and no open lock or socket. Without `should_restart`,
         `start_executor` never replaces the process, which would kill the other executors.
@@ -79,6 +80,7 @@ class ExecutorTemplate:
         self._parent_thread = ThreadPoolExecutor(1, "template-parent")
         self._control, child_control = create_socket_pair()
         should_fork = should_fork and find_other_interpreter(manifest.config) is None
+        should_fork = should_fork and (has_fixed_hash_seed() or not manifest.config.has_compute_fixes)
         with child_control:
             self.pid = (self._fork_process if should_fork else self._spawn_process)(child_control)
 
@@ -181,7 +183,10 @@ class ExecutorTemplate:
     def _spawn_process(self, child_control: socket.socket) -> int:
         arguments = map(str, (os.getpid(), _CONTROL_DESCRIPTOR, self._core_count))
         interpreter = find_other_interpreter(self._manifest.config)
-        environment = dict(os.environ)
+        # An earlier release's log can need the seed that the operator sets.
+        environment = dict(os.environ) | (
+            HASH_SEED_VARIABLES if self._manifest.config.has_compute_fixes else {}
+        )
         if interpreter is None:
             interpreter, environment["PYTHONPATH"] = sys.executable, os.pathsep.join(sys.path)
         elif not os.access(interpreter, os.X_OK):

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from livestage.executor.hash_seed import HASH_SEED_VARIABLES
 from livestage.protocol.errors import LivestageError
 from livestage.testbed import linux
 from livestage.testbed.fork_server import Exited, Spawned, SpawnRequest
@@ -87,7 +88,7 @@ class ProcessLauncher:
                 stdin=server_socket.fileno(),
                 stdout=log_file,
                 stderr=log_file,
-                env=os.environ | variables,
+                env=HASH_SEED_VARIABLES | os.environ | variables,
                 start_new_session=True,
             )
         self._socket = own_socket
