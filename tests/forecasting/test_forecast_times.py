@@ -115,6 +115,37 @@ def test_monthly_column_of_a_daily_table_keeps_its_next_slot(tmp_path, last_day,
     assert monthly[0].time == f"2024-0{expected_month}-01T00:00:00Z"
 
 
+def format_local_midnight(day):
+    return f"{day}T00:00:00+0{1 + (date(day.year, 3, 31) < day < date(day.year, 10, 28))}:00"
+
+
+@pytest.mark.parametrize(
+    ("cells", "empty_count", "expected"),
+    [
+        (
+            [format_local_midnight(date(2024, 1, 1) + timedelta(index)) for index in range(95)],
+            6,
+            "2024-04-04",
+        ),
+        ([1_704_067_200 + 300 * index + (index == 196) for index in range(200)], 3, "2024-01-01T16:40"),
+        (
+            [format_local_midnight(date(2021 + index // 12, index % 12 + 1, 1)) for index in range(40)],
+            1,
+            "2024-04-30",
+        ),
+    ],
+    ids=["daily", "late_poll", "monthly"],
+)
+def test_empty_row_that_is_slightly_early_has_its_slot(tmp_path, cells, empty_count, expected):
+    rows = [
+        (cell, 5 + index % 7, 5 + index % 11 if index < len(cells) - empty_count else "")
+        for index, cell in enumerate(cells)
+    ]
+    first, second = compute_forecasts(tmp_path, "time,north,south", rows)
+    assert first[0].time.startswith(expected)
+    assert second[0].time.startswith(expected)
+
+
 def test_early_poll_without_a_value_has_its_slot(tmp_path):
     times = [1_704_067_200 + 300 * index + index % 3 for index in range(100)]
     rows = [(time, 5 + index % 7, 5 + index % 11 if index < 99 else "") for index, time in enumerate(times)]

@@ -30,6 +30,7 @@ from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, Series, Time
 from livestage.forecasting.series_columns import Role
 from livestage.forecasting.time_scales import (
     TimeTable,
+    compute_gap_tolerance,
     count_elapsed_slots,
     floor_to_month,
     infer_time_scale,
@@ -74,7 +75,8 @@ class Observations:
     """A checksum of each observation's file name, or 0 if the read log did not record it."""
     unit: str | None = None
     has_dates: bool = False
-    last_gap_time: float = -math.inf
+    last_gap_times: tuple[float, ...] = (-math.inf, -math.inf)
+    """The two latest times of rows without a value, in ascending order."""
     """Of the latest row without a value. Only `record_gaps` sets it."""
     series: Series | None = None
     """Cached until the next observation."""
@@ -155,7 +157,7 @@ class SeriesStore:
                     self._extend_series(key, item, time_data[start:stop], value_data[start:stop])
 
     def record_gaps(self, parts: Iterable[Rows]) -> None:
-        """Set `last_gap_time` from the added `parts`. Rows after the last value of all series are ignored."""
+        """Set `last_gap_times` from the added `parts`. Rows after all series' last value are ignored."""
         end_times: dict[str, float] = {}
         for _, observations in self._list_observations():
             if observations.role == Role.VALUE:
@@ -175,7 +177,8 @@ class SeriesStore:
                     continue
                 for cells, indices in self._group_rows(rows, id_columns, is_gap).items():
                     if item := self.groups.get(self._qualify_id(cells, id_columns, rows), {}).get(name):
-                        item.last_gap_time, item.series = max(item.last_gap_time, times[indices].max()), None
+                        gap_times = np.unique([*item.last_gap_times, *np.unique(times[indices])[-2:]])
+                        item.last_gap_times, item.series = tuple(gap_times[-2:].tolist()), None
 
     def _qualify_id(self, cells: SeriesKey, id_columns: list[str], rows: Rows) -> SeriesKey:
         """Put the names of `id_columns` before `cells` if those are also the id of another kind of series."""
@@ -275,10 +278,13 @@ class SeriesStore:
                     "rows with a placeholder time, such as 0 or 9999-12-31, are not used in", ["/".join(key)]
                 )
                 times, values = times[~is_placeholder], values[~is_placeholder]
-            name, gap_time = observations.time_column, observations.last_gap_time
-            table = self._time_tables.get(name)
+            name, (previous_time, gap_time) = observations.time_column, observations.last_gap_times
+            table, tolerance = self._time_tables.get(name), 0.0
             if gap_time > times.max() and (table is None or table.scale is None):
-                gap_time = floor_to_month(name, times, observations.has_dates, gap_time)
+                tolerance = compute_gap_tolerance(
+                    name, times, observations.has_dates, previous_time, gap_time
+                )
+                gap_time = floor_to_month(name, times, observations.has_dates, gap_time, tolerance)
             if has_trailing_gap := gap_time > times.max():
                 times = np.append(times, gap_time)
             if table is None or table.scale is None:
@@ -289,7 +295,7 @@ class SeriesStore:
                 scale = table.scale
             series = build_series("/".join(key), times[: len(values)], values, scale, is_counter)
             if has_trailing_gap:
-                slot_count = count_elapsed_slots(series.axis, times[:-1], times[-1])
+                slot_count = count_elapsed_slots(series.axis, times[:-1], times[-1], tolerance)
                 series = replace(series, axis=series.axis._replace(trailing_slot_count=slot_count))
             observations.series = series
         return observations.series

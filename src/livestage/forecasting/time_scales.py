@@ -81,7 +81,21 @@ def _infer_linear_scale(time_column: str, times: FloatArray, are_dates: bool) ->
     return None
 
 
-def floor_to_month(time_column: str, times: FloatArray, are_dates: bool, end_time: float) -> float:
+def compute_gap_tolerance(
+    time_column: str, times: FloatArray, are_dates: bool, previous_time: float, end_time: float
+) -> float:
+    """Return how early the row at `end_time` may be for its slot, as a fraction of its time since `times`.
+
+    A sixth of the time since the previous row covers a clock change between rows that are six hours apart.
+    """
+    if _infer_linear_scale(time_column, times, are_dates) is None:
+        return 0.0
+    return float((end_time - max(previous_time, times.max())) / (end_time - times.max()) / 6)
+
+
+def floor_to_month(
+    time_column: str, times: FloatArray, are_dates: bool, end_time: float, tolerance: float
+) -> float:
     """If `times` are calendar months, return their latest slot up to `end_time`, and otherwise `end_time`."""
     if (scale := _infer_linear_scale(time_column, times, are_dates)) is None:
         return end_time
@@ -90,18 +104,21 @@ def floor_to_month(time_column: str, times: FloatArray, are_dates: bool, end_tim
         return end_time
     unix_time = scale.origin_time + end_time * scale.unit_s
     month_count = round((unix_time - months[1].origin_time) / SECONDS_PER_MONTH)
-    if convert_time(month_count) > unix_time:
+    if convert_time(month_count) > unix_time + min(
+        tolerance * (end_time - times.max()) * scale.unit_s, SECONDS_PER_DAY / 6
+    ):
         month_count -= 1
     if month_count <= 0:
         return float(times.max())
     return (convert_time(month_count) - scale.origin_time) / scale.unit_s
 
 
-def count_elapsed_slots(axis: TimeAxis, times: FloatArray, end_time: float) -> int:
+def count_elapsed_slots(axis: TimeAxis, times: FloatArray, end_time: float, tolerance: float) -> int:
     """Count the slots after `axis.last_time` up to `end_time`, allowing for the jitter of `times`."""
     steps = np.diff(np.unique(times)) / axis.interval
     jitter = float(np.quantile(np.abs(steps - np.rint(steps)), 0.9)) if len(steps) else 0.0
-    return int((end_time - axis.last_time) / axis.interval + min(2 * jitter + 1e-6, 0.5))
+    slot_count = (end_time - axis.last_time) / axis.interval
+    return int(slot_count + min(max(2 * jitter, min(tolerance * slot_count, 1 / 6)) + 1e-6, 0.5))
 
 
 def _are_week_numbers(times: FloatArray) -> bool:
