@@ -6,10 +6,12 @@ import warnings
 
 import pytest
 import torch
+from torch import nn
 from torch.optim import lr_scheduler
 
 from livestage.compute.state.attribute_values import MAX_ATTRIBUTE_CHARACTERS
 from livestage.protocol.job import LegacyRevision
+from tests.compute.components import Dense
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
 from tests.compute.settings_models import Configured
@@ -241,3 +243,35 @@ def test_successor_of_a_legacy_export_gets_the_buffer_of_its_option(tmp_path):
     pipeline, _ = start_pipelines(has_buffers=True, is_legacy=True)
     successor = start_successor(tmp_path, pipeline, model=Scheduled, gain=2.0)
     assert successor.load_weights(tmp_path)["2.gain"].eq(2).all()
+
+
+class FrozenBackbone(Configured):
+    source_modules = (__name__, *Configured.source_modules)
+
+    def build_unsplit(self):
+        return nn.Sequential(Dense().requires_grad_(not self.options["is_frozen"]), Dense())
+
+    def create_optimizer(self, module):
+        return torch.optim.SGD([item for item in module.parameters() if item.requires_grad], lr=0.1)
+
+    def create_scheduler(self, optimizer):
+        return lr_scheduler.ExponentialLR(optimizer, 0.9)
+
+
+@pytest.mark.parametrize("history", ["successor", "resplit", "skipped", "upgrade"])
+def test_unfrozen_stage_joins_the_schedule_of_the_others(tmp_path, history):
+    stage_count = 1 if history == "resplit" else 2
+    job = create_configured_job(FrozenBackbone, stage_count, history == "upgrade", is_frozen=True)
+    run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))
+    if history == "skipped":
+        pipeline.run_step(FIRST_BATCHES[0], is_skipped=True)
+    elif history == "upgrade":
+        update_pipeline(pipeline, 1, LegacyRevision(0, {}))
+    else:
+        pipeline = start_successor(tmp_path, pipeline, model=FrozenBackbone)
+        pipeline.step = 0
+    run_steps(LATER_BATCHES, pipeline)
+    update_pipeline(pipeline, 2, is_frozen=False)
+    pipeline.run_step(FIRST_BATCHES[0])
+    rates = [executor.built.state.optimizer.groups[0]["lr"] for executor in pipeline.executors]
+    assert rates == pytest.approx([0.1 * 0.9 ** (len(FIRST_BATCHES) + len(LATER_BATCHES) + 1)] * 2)

@@ -196,7 +196,7 @@ def _merge_baselines(
         BASELINE_KEY: baseline.encode(),
         REGROUPED_KEY: True,
         UNSCHEDULED_KEY: sorted({key for stored in trained for key in stored[UNSCHEDULED_KEY]}),
-        UPDATE_COUNT_KEY: trained[0][UPDATE_COUNT_KEY] if trained else 0,
+        UPDATE_COUNT_KEY: (trained or stored_values)[0][UPDATE_COUNT_KEY],
     }
 
 

@@ -50,7 +50,7 @@ BASELINE_KEY = "baseline"
 UNSCHEDULED_KEY = "unscheduled"
 """In an image's values: the keys of parameter groups that code other than the scheduler has changed."""
 UPDATE_COUNT_KEY = "updates"
-"""In an image's values, with `compute_version`: the optimizer's steps, with those of a predecessor job."""
+"""In an image's values, with `compute_version`: the applied updates, with those of a predecessor job."""
 REGROUPED_KEY = "regrouped"
 """In the values that a new split assembles: the groups are those of several stages."""
 
@@ -274,8 +274,10 @@ class RevisionMerge:
         self, differences: Differences, values: dict[str, Any], image: ImageBuffer, step: int | None
     ) -> tuple[int, bool]:
         """Return the count, and whether it depends on `step`, which is the image's if that is known."""
-        if UPDATE_COUNT_KEY in values or self._optimizer.optimizer is None:
-            return values.get(UPDATE_COUNT_KEY, 0), False
+        if UPDATE_COUNT_KEY in values:
+            return values[UPDATE_COUNT_KEY], False
+        if self._optimizer.optimizer is None:
+            return step or 0, True
         scheduler_count = count = count_scheduler_steps(values, differences.old_settings)
         if count is None or not has_pytorch_counter(values, self._optimizer.scheduler):
             count = count_optimizer_steps(values, image)

@@ -307,11 +307,10 @@ class StageState:
         self._has_assumed_update_count = is_assumed
 
     def _add_optimizer_values(self, values: dict[str, Any]) -> None:
-        """A frozen stage starts an optimizer, at the position of the job's step, or drops a stateless one."""
+        """A frozen stage starts an optimizer, at the job's count of updates, or drops a stateless one."""
         values.update(decode_values(settings := self.initial.create_baseline().settings))
         values["types"] = [self.optimizer.get_type_names()[0], "NoneType"]
         values["scheduler"] = None
-        values.pop(UPDATE_COUNT_KEY, None)
         if BASELINE_KEY in values:
             values[BASELINE_KEY] = replace(Baseline.decode(values[BASELINE_KEY]), settings=settings).encode()
 
@@ -465,12 +464,13 @@ class StageState:
         self._set_version(target, target.publish(digests), attributes, is_quantized=True)
 
     def _advance_scheduler(self, loss: float) -> None:
-        if self._config.has_compute_fixes and self.optimizer.optimizer is not None:
-            self._update_count += 1
-            if encode_values(settings := self.optimizer.get_settings()) != self._version_settings:
-                self._unscheduled_keys |= find_unscheduled_keys(
-                    decode_values(self._version_settings), settings
-                )
+        self._update_count += 1  # A later revision can give a frozen stage an optimizer.
+        if (
+            self._config.has_compute_fixes
+            and self.optimizer.optimizer is not None
+            and encode_values(settings := self.optimizer.get_settings()) != self._version_settings
+        ):
+            self._unscheduled_keys |= find_unscheduled_keys(decode_values(self._version_settings), settings)
         if self.optimizer.scheduler is not None:
             with self.optimizer.activate_view():
                 self.optimizer.advance_scheduler(loss)
