@@ -8,8 +8,11 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.manifest import build_manifest, build_revised_manifest
+from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import LegacyRevision
+from livestage.testbed.cluster import LocalCluster
+from tests.commands import run_command
 from tests.compute.components import LENGTH, WIDTH
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import create_configured_job, update_pipeline
@@ -294,6 +297,77 @@ def test_cache_with_a_buffer_or_a_call_count_is_refused(layer_class):
 )
 def test_update_of_the_start_of_a_running_maximum_is_accepted(layer_class):
     assert revise_gain(layer_class).config.options["gain"] == 2.0
+
+
+class RenamedCache(LazyLayer):
+    def get_table(self, hidden):
+        if not hasattr(self, "new_table"):
+            self.new_table = create_table(self.gain)
+        return self.new_table
+
+
+class RefilledCache(LazyLayer):
+    def get_table(self, hidden):
+        if self.length == 0:
+            self.table, self.length = create_table(self.gain), 1
+        return self.table
+
+
+class RevisedModel(LazyModel):
+    """Another `model` counts as other code."""
+
+
+class RenamingModel(LazyModel):
+    def build_unsplit(self):
+        return Configured.build_unsplit(self).append(RenamedCache(self.options["gain"]))
+
+
+class RefillingModel(LazyModel):
+    def build_unsplit(self):
+        return Configured.build_unsplit(self).append(RefilledCache(self.options["gain"]))
+
+
+def create_revised_job(job, model):
+    return replace(job, model=f"{__name__}:{model.__name__}", options=job.options | {"gain": 2.0})
+
+
+def revise_code_and_gain(directory, layer_class, model, batches=FIRST_BATCHES):
+    manifest = build_manifest(job := create_configured_job(LazyModel, layer_class=layer_class.__name__))
+    run_steps(batches, pipeline := LocalPipeline(manifest.config))
+    path = pipeline.export(directory / "state.safetensors", full_state=True)
+    return build_revised_manifest(manifest, create_revised_job(job, model), export_state=lambda: path)
+
+
+@pytest.mark.parametrize("layer_class", [RotaryCache, KeyedCache, FunctionCache, PreallocatedCache])
+def test_update_of_the_code_and_of_a_cached_option_is_refused(tmp_path, layer_class):
+    with pytest.raises(InvalidInputError, match="cached values of the old options"):
+        revise_code_and_gain(tmp_path, layer_class, RevisedModel)
+
+
+@pytest.mark.parametrize("model", [RenamingModel, RefillingModel])
+def test_update_whose_code_replaces_the_cache_is_accepted(tmp_path, model):
+    assert revise_code_and_gain(tmp_path, FunctionCache, model).revision == 1
+
+
+class RarelyHalvedTable(FunctionCache):
+    def get_table(self, hidden):
+        if len(hidden) == 1:
+            self.table = super().get_table(hidden) / 2
+        return super().get_table(hidden)
+
+
+def test_update_of_the_code_keeps_a_table_that_a_rare_batch_has_changed(tmp_path):
+    batch = {name: array[:1] for name, array in FIRST_BATCHES[0].items()}
+    assert revise_code_and_gain(tmp_path, RarelyHalvedTable, RevisedModel, [batch]).revision == 1
+
+
+@pytest.mark.cluster
+def test_update_command_tests_the_cache_of_the_running_job(tmp_path):
+    job = create_configured_job(LazyModel, layer_class="FunctionCache")
+    save_config(job_path := tmp_path / "job.toml", create_revised_job(job, RevisedModel))
+    with LocalCluster(tmp_path / "cluster", job, 4) as cluster:
+        cluster.client.wait_for_commit(cluster.client.submit_batch(FIRST_BATCHES[0], "feed", 1), 120)
+        assert "cached values" in run_command("update", job_path, cluster=cluster, exit_code=1).stderr
 
 
 class FileOptionModel(LazyModel):

@@ -1,6 +1,7 @@
 """`livestage update`."""
 
 import sys
+import tempfile
 from pathlib import Path
 from typing import Annotated
 
@@ -8,12 +9,29 @@ import typer
 
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import escape_text, print_json, show_progress
+from livestage.client import Client
 from livestage.client.updates import DEFAULT_UPDATE_TIMEOUT_S, apply_manifest, wait_for_checkpoints
 from livestage.protocol.config_files import load_config
+from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import JobConfig
 from livestage.protocol.revisions import describe_changes
 
 app = typer.Typer()
+
+
+def _export_state(client: Client, path: Path) -> Path | None:
+    """An update must also work for a job whose state is unavailable, since it can end a halt."""
+    try:
+        client.export_snapshot(path, full_state=True)
+    except (LivestageError, OSError) as error:
+        print(
+            escape_text(
+                f"A cache of the model may keep the old options. The export that tests this failed: {error}"
+            ),
+            file=sys.stderr,
+        )
+        return None
+    return path
 
 
 @app.command()
@@ -32,11 +50,17 @@ def update_job(
     job = load_config(job_file, JobConfig)
     with create_client(config) as client:
         current = client.get_current_manifest()
-        with show_progress("Trying each stage") as update_progress:
+        with (
+            show_progress("Trying each stage") as update_progress,
+            tempfile.TemporaryDirectory() as directory,
+        ):
             from livestage.compute.manifest import build_revised_manifest
 
             revised = build_revised_manifest(
-                current, job, lambda stage: update_progress(stage + 1, job.stage_count)
+                current,
+                job,
+                lambda stage: update_progress(stage + 1, job.stage_count),
+                lambda: _export_state(client, Path(directory, "state.safetensors")),
             )
         changes, step = describe_changes(current, revised), None
         if not is_json:

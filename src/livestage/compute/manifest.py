@@ -12,7 +12,7 @@ from torch import nn
 from livestage.compute.check.import_seeds import check_import_seeds_known
 from livestage.compute.check.job_trial import JobTrial
 from livestage.compute.check.repeated_builds import RepeatedBuilds
-from livestage.compute.check.stale_caches import check_no_stale_cache
+from livestage.compute.check.stale_caches import StoredState, check_no_stale_cache
 from livestage.compute.check.trial import report_model_errors
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.guards.global_variables import GlobalVariables
@@ -113,9 +113,15 @@ def _read_weights_export_step(config: JobConfig) -> int | msgspec.UnsetType:
 
 
 def build_revised_manifest(
-    current: JobManifest, config: JobConfig, on_stage: Callable[[int], None] | None = None
+    current: JobManifest,
+    config: JobConfig,
+    on_stage: Callable[[int], None] | None = None,
+    export_state: Callable[[], Path | None] = lambda: None,
 ) -> JobManifest:
-    """Like `build_manifest`, for the revision that follows `current`. It reads no `initial_snapshot`."""
+    """Like `build_manifest`, for the revision that follows `current`. It reads no `initial_snapshot`.
+
+    `export_state` is `StoredState.export`.
+    """
     old, replace = current.config, msgspec.structs.replace
     inherited = [
         key
@@ -130,8 +136,9 @@ def build_revised_manifest(
     trial_config = replace(config, initial_snapshot=None, training_mode=config.training_mode is True)
     manifest = _build_tested_manifest(trial_config, on_stage)
     has_same_code = (config.model, manifest.fingerprint) == (old.model, current.fingerprint)
-    if has_same_code:  # Other code may have renamed the attributes.
-        check_no_stale_cache(replace(manifest.config, options=old.options), manifest.config)
+    revision = (current.revision or 0) + 1
+    stored = None if has_same_code else StoredState(functools.cache(export_state), revision)
+    check_no_stale_cache(replace(manifest.config, options=old.options), manifest.config, stored)
     return replace(
         manifest,
         legacy_revision=describe_legacy_revision(current, config.options) if has_same_code else msgspec.UNSET,
@@ -141,7 +148,7 @@ def build_revised_manifest(
         initial_snapshot_digests=current.initial_snapshot_digests,
         initial_snapshot_checksum=current.initial_snapshot_checksum,
         initial_snapshot_step=current.initial_snapshot_step,
-        revision=(current.revision or 0) + 1,
+        revision=revision,
     )
 
 

@@ -3,8 +3,10 @@
 A stored cache cannot be told from trained state, so no revision drops one. This test changes no job's state.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
 
 import torch
 from msgspec.structs import replace
@@ -27,6 +29,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 from livestage.protocol.records import Reduction
+from livestage.storage.snapshots import SnapshotReader
 
 _ROW_COUNT = 4
 _OLD_INPUT_SCALES = (1.0, 0.75, 0.5)
@@ -53,15 +56,24 @@ class _Values:
     buffers: dict[str, torch.Tensor]
 
 
-def check_no_stale_cache(old: JobConfig, new: JobConfig) -> None:
-    """`old` and `new` differ only in `options`."""
+class StoredState(NamedTuple):
+    export: Callable[[], Path | None]
+    """Returns a full-state export of the job, if one is available. Only a suspected cache needs it."""
+    next_revision: int
+
+
+def check_no_stale_cache(old: JobConfig, new: JobConfig, stored: StoredState | None = None) -> None:
+    """`old` and `new` differ only in `options`.
+
+    Pass `stored` if other code has trained the job. The new code may have renamed or may refill a cache.
+    """
     if old.options == new.options or is_built_in_forecaster(construct_model(new)):
         return
     paths: list[str] = []
     with suppress_model_errors(), suppress_output():  # The old options may name a file that has moved.
         for old_example, new_example in zip(*map(_list_examples, (old, new)), strict=True):
             with suppress_model_errors():  # The model rejects the variant, or `old` halted the job.
-                paths = _find_stale_caches(old, new, old_example, new_example)
+                paths = _find_stale_caches(old, new, old_example, new_example, stored)
                 break
     if paths:
         raise InvalidInputError(
@@ -86,7 +98,11 @@ def _create_step(example: ExampleStep, step: int, input_scale: float) -> Example
 
 
 def _find_stale_caches(
-    old: JobConfig, new: JobConfig, old_example: ExampleStep, new_example: ExampleStep
+    old: JobConfig,
+    new: JobConfig,
+    old_example: ExampleStep,
+    new_example: ExampleStep,
+    stored: StoredState | None,
 ) -> list[str]:
     """A cache is a value that a second step does not write, and that a third creates again from built values.
 
@@ -122,12 +138,29 @@ def _find_stale_caches(
             executor.load(image)
             _assign_values(executor, filled, paths)
             refilled = _run_step(executor, new_step, inputs[3])
-            if (continued.outputs, continued.loss) != (refilled.outputs, refilled.loss):
-                stale_paths |= paths
+            if (continued.outputs, continued.loss) == (refilled.outputs, refilled.loss):
+                paths.clear()
         del image
         free_stage(executor)
+        if paths and stored is not None:
+            actual = _continue_stored_state(new, stage, stored, new_step, inputs[3])
+            paths &= actual.find_equal_paths(second) if actual else set()
+        stale_paths |= paths
         inputs = [result.outputs for result in (first, second, third, continued)]
     return sorted(stale_paths)
+
+
+def _continue_stored_state(
+    config: JobConfig, stage: int, stored: StoredState, step: ExampleStep, inputs: list[Buffer]
+) -> _StepResult | None:
+    if (path := stored.export()) is None:
+        return None
+    executor = TorchStageExecutor(config, stage, expects_pins=False, revision_number=stored.next_revision)
+    with SnapshotReader(path) as reader:
+        executor.load(reader.read_image(stage))
+    result = _run_step(executor, step, inputs)
+    free_stage(executor)
+    return result
 
 
 def _index_buffers(executor: TorchStageExecutor) -> dict[str, torch.Tensor]:
