@@ -116,3 +116,21 @@ class AudioClassifier(ModuleModel):
 
     def create_optimizer(self, module):
         return torch.optim.SGD(module.parameters(), 0.1)
+
+
+class LoadedLanguageModel(LanguageModel):
+    def __init__(self, directory):
+        super().__init__(architecture="bert")
+        self.directory = directory
+
+    def build_module(self):
+        return transformers.AutoModelForCausalLM.from_pretrained(self.directory, use_cache=False)
+
+
+class LoadedClassifier(LoadedLanguageModel):
+    def build_module(self):
+        model_class = transformers.AutoModelForSequenceClassification
+        return model_class.from_pretrained(self.directory, use_kernels=False, use_cache=False, pad_token_id=0)
+
+    def compute_loss(self, output, batch):
+        return output.logits.square().mean()

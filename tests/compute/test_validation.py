@@ -137,3 +137,19 @@ def test_malformed_metrics_are_refused(tmp_path, monkeypatch, metrics, message):
     monkeypatch.setattr(Measured, "compute_metrics", lambda *_: metrics)
     with pytest.raises(InvalidInputError, match=message):
         train_and_validate(create_job(Measured, loss="masked"), BATCHES, tmp_path)
+
+
+def test_module_of_from_pretrained_validates(tmp_path):
+    from tests.compute import pretrained
+
+    pretrained.LanguageModel(architecture="bert").build_module().save_pretrained(tmp_path / "checkpoint")
+    job = replace(
+        LANGUAGE_JOB,
+        model=f"{pretrained.__name__}:LoadedLanguageModel",
+        stage_count=2,
+        options={"directory": str(tmp_path / "checkpoint")},
+    )
+    values, model, unsplit = train_and_validate(job, [batch := pretrained.create_token_batch(0)], tmp_path)
+    assert values["loss"] == pytest.approx(
+        model.compute_loss(*run_unsplit(model, unsplit, batch)).item(), rel=1e-5
+    )

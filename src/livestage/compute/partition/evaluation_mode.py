@@ -17,6 +17,10 @@ _INTERCEPTION_REASON = "some Tensor argument has_torch_function"
 def set_evaluation_mode(stage: nn.Module) -> None:
     if isinstance(stage, ModuleStage):
         root = stage.get_root()
+        for module in root.modules():
+            # `eval` of `transformers` would take the kernels' device from a placeholder.
+            if vars(module).get("_use_kernels") and vars(module).get("_kernels_device") is None:
+                vars(module)["_kernels_device"] = torch.device("cpu")
         with UnsplitView(stage, root, lists_other_stages=True).activate_placeholders():
             root.eval()  # An override may write weights, as a LoRA layer does.
         # An encoder within the stage uses nested tensors, which a layer with a hook does not support.
