@@ -30,6 +30,7 @@ from livestage.compute.partition.building import iterate_tensors
 from livestage.compute.partition.outline import other_layers
 from livestage.compute.state.stage_state import MODEL_ROOT
 from livestage.compute.step.dense_block import is_built_in_forecaster
+from livestage.compute.step.losses import detach_outputs
 from livestage.compute.step.passes import MODEL_CODE_LOCK
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
@@ -56,6 +57,10 @@ _BACKWARD_CAUSE = (
     "a gradient hook, a checkpointed function or a term of the loss spans two stages; "
     "split the module elsewhere"
 )
+_SIDE_PATH_CAUSE = (
+    "compute_loss collects a term from the layers or parameters, and gets only those of the last stage; "
+    "return the term from the layers, or use weight_decay"
+)
 _UPDATE_CAUSE = (
     "the optimizer or the scheduler combines the parameters of several stages, or selects them by position; "
     "select them by name, and clip with max_gradient_norm"
@@ -68,6 +73,8 @@ class _Attempt(NamedTuple):
     repeats_values: bool
     """Whether large weights and gradients repeat their first block, so that they need no disk space."""
     chains_stages: bool = False
+    whole_gradient_norm: float | None = None
+    """If set, only one step's gradients that bypass the output are compared. They can be far smaller."""
 
 
 class _DifferenceError(InvalidInputError):
@@ -88,8 +95,10 @@ def check_training(
     config = _remove_approximations(config)
     failures = []
     for attempt in _iterate_attempts(example, is_paged, isinstance(model, ModuleModel)):
-        with MODEL_CODE_LOCK, suppress_output(), page_tensors() if is_paged else nullcontext() as pager:
-            failure = _run_attempt(config, attempt, pager)
+        failure, further_attempt = _run_attempt(config, attempt, is_paged)
+        if further_attempt is not None:
+            failure = _run_attempt(config, further_attempt, is_paged)[0]
+            failure = None if isinstance(failure, UnsplitModelError) else failure
         if failure is None:
             return
         if type(failure) is InvalidInputError:
@@ -118,15 +127,23 @@ def _iterate_attempts(example: ExampleStep, is_paged: bool, has_module: bool) ->
             yield _Attempt(microbatch, False, chains_stages)
 
 
-def _run_attempt(config: JobConfig, attempt: _Attempt, pager: Pager | None) -> Exception | None:
-    """The result has no traceback, whose frames would keep the tensors of all stages alive."""
-    try:
-        _Comparison(config, attempt, pager).run_steps()
-    except UnsplitModelError as error:
-        return type(error)(str(error))
-    except InvalidInputError as error:
-        return InvalidInputError(str(error))
-    return None
+def _run_attempt(
+    config: JobConfig, attempt: _Attempt, is_paged: bool
+) -> tuple[Exception | None, _Attempt | None]:
+    """Return the failure, or an attempt that must follow.
+
+    The failure has no traceback, whose frames would keep the tensors of all stages alive.
+    """
+    with MODEL_CODE_LOCK, suppress_output(), page_tensors() if is_paged else nullcontext() as pager:
+        try:
+            if attempt.whole_gradient_norm is None:
+                return None, _Comparison(config, attempt, pager).run_steps()
+            _Comparison(config, attempt, pager).compare_side_gradients()
+        except UnsplitModelError as error:
+            return type(error)(str(error)), None
+        except InvalidInputError as error:
+            return InvalidInputError(str(error)), None
+    return None, None
 
 
 def _remove_approximations(config: JobConfig) -> JobConfig:
@@ -168,7 +185,7 @@ class _Comparison:
         self._stages = range(config.stage_count)
         self._trained_ids: set[int] = set()
         self._pools = [PagedImagePool(pager) if pager else None for _ in self._stages]
-        self._unsplit = UnsplitModel(config, attempt.chains_stages)
+        self._unsplit = UnsplitModel(config, attempt.chains_stages, attempt.whole_gradient_norm is not None)
         self._executors = list(map(self._create_executor, self._stages))
 
     def _create_executor(self, stage: int) -> TorchStageExecutor:
@@ -181,13 +198,37 @@ class _Comparison:
         with self._pager.activate_stage(stage) if self._pager else nullcontext():
             yield self._executors[stage]
 
-    def run_steps(self) -> None:
+    def _initialize_stages(self) -> None:
         for stage in self._stages:
             with self._activate_stage(stage) as executor:
                 executor.initialize()
                 self._compare_initial_state(stage)
         self._unsplit.global_variables.accept_changes()
         self._unsplit.create_optimizer()
+
+    def compare_side_gradients(self) -> None:
+        """A small term, such as an L1 penalty, is within the tolerances of the whole loss."""
+        self._initialize_stages()
+        names = []
+        # The model may reject a detached output.
+        with (
+            suppress_model_errors(),
+            detach_outputs(),
+            self._run_step(1, self._attempt.examples[0]) as example,
+        ):
+            random_state = torch.get_rng_state()
+            self._unsplit.compute_gradients(self._unsplit.compute_loss(example.batch))
+            self._unsplit.global_variables.discard_changes()
+            torch.set_rng_state(random_state)
+            names = [] if self._unsplit.has_drawn else self._run_passes(example)[1]
+        if names:
+            raise _create_difference_error(
+                f"without the module's output, the gradient of {names[0]}", _SIDE_PATH_CAUSE
+            )
+
+    def run_steps(self) -> _Attempt | None:
+        """Return the attempt for `compare_side_gradients`, if the model needs one."""
+        self._initialize_stages()
         for step, example in enumerate(self._attempt.examples, 1):
             for stage in self._stages if step == len(self._attempt.examples) else ():
                 self._reload_stage(stage)
@@ -195,8 +236,13 @@ class _Comparison:
                 self._compare_step(numbered)
             if step == 1:
                 self._perturb_stale_copies()
+                further_attempt = self._attempt._replace(whole_gradient_norm=self._compute_gradient_norm())
         if len(self._stages) > 1 and not all(item.built.state.has_fixed_layout for item in self._executors):
             self._compare_large_update()
+        return further_attempt if len(self._stages) > 1 and self._unsplit.has_side_path else None
+
+    def _compute_gradient_norm(self) -> float:
+        return math.hypot(*map(compute_norm, self._unsplit.iterate_gradients()))
 
     @contextmanager
     def _run_step(self, step: int, example: ExampleStep) -> Iterator[ExampleStep]:
@@ -373,7 +419,8 @@ class _Comparison:
         payload: Buffer = b""
         total, wrong_names = Reduction(), list[str]()
         # A gradient that is zero in exact arithmetic consists of rounding errors.
-        noise = _UPDATE_TOLERANCE * math.hypot(*map(compute_norm, self._unsplit.iterate_gradients()))
+        noise = _UPDATE_TOLERANCE * self._compute_gradient_norm()
+        noise = max(noise, RELATIVE_TOLERANCE * (self._attempt.whole_gradient_norm or 0))
         for executor in self._executors:
             executor.begin_step(example.spec, example.batch)
         for stage in self._stages:

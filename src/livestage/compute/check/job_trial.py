@@ -15,6 +15,7 @@ from livestage.compute.check.acceptance import check_training
 from livestage.compute.check.foreign_counters import ForeignCounters
 from livestage.compute.check.large_gradients import check_large_gradients
 from livestage.compute.check.registry import TensorRegistry
+from livestage.compute.check.shared_counters import SharedCounters
 from livestage.compute.check.side_channels import SideChannels
 from livestage.compute.check.splitting import (
     RELATIVE_TOLERANCE,
@@ -54,6 +55,7 @@ from livestage.storage.snapshots import SnapshotReader
 from livestage.transport.frames import MAX_PAYLOAD_BYTES
 
 _MAX_REPORTED_NAMES = 8
+_NODE_HOOK_NAMES = ("register_hook", "register_prehook", "register_backward_hook")
 _MAX_VALIDATED_ACTIVATION_BYTES = MAX_PAYLOAD_BYTES // 16
 """Of the example batch. A validation's batch may be larger, and must fit in one payload."""
 
@@ -101,6 +103,7 @@ class JobTrial:
         self._may_depend_on_shards = False
         self._has_backward_code = False
         self._side_channels = SideChannels()
+        self._shared_counters = SharedCounters()
         self._global_variables = GlobalVariables(self.model, nn.Module(), config.has_compute_fixes)
 
     @property
@@ -130,6 +133,7 @@ class JobTrial:
                 effect = find_shard_effect(self._config, self._example)
             if effect is not None:
                 raise create_shard_dependence_error(effect)
+        self._shared_counters.check_stages(self._config, self.model, self._example)
         check_training(self._config, self.model, self.stages, self._example)
 
     def _run_stage(self, stage: int) -> None:
@@ -168,6 +172,7 @@ class JobTrial:
         )
         self._record_modules(executor)
         counters.check_later_steps(self._example.apply_config(self._config), inputs)
+        self._shared_counters.add_stage(executor, counters.counters)
         if stage == 0 and self._config.initial_snapshot is not None:
             with SnapshotReader(Path(self._config.initial_snapshot)) as reader:
                 self._stored_names = set(convert_checkpoint(executor.module, reader)[1])
@@ -203,16 +208,15 @@ class JobTrial:
 
     def _run_whole_batch(self, executor: TorchStageExecutor) -> None:
         inputs, self._whole_payloads = self._whole_payloads, []
-        outputs: list[Any] = []
-        # The step that follows reports a model's errors.
-        with (
-            executor.module.register_forward_hook(lambda *call: outputs.append(call[-1])),
-            contextlib.suppress(Exception),
-        ):
-            self._whole_payloads = run_forward_passes(executor, self._whole_example, inputs)
-        if executor.built.is_last and (
-            mismatch := find_row_mismatch(outputs, self._whole_example.spec.row_count)
-        ):
+        self._whole_payloads, outputs = _record_outputs(executor, self._whole_example, inputs)
+        if not executor.built.is_last:
+            return
+        mismatch = find_row_mismatch(outputs, self._whole_example.spec.row_count)
+        if not mismatch and outputs and self._is_joined:
+            with suppress_output():
+                parts = _record_outputs(executor, self._example, self._payloads)[1]
+            mismatch = _find_row_shape_mismatch(outputs, parts[:1])
+        if mismatch:
             raise UnsplittableError(mismatch)
 
     def _run_small_batch(self, executor: TorchStageExecutor) -> None:
@@ -272,7 +276,10 @@ class JobTrial:
             raise UnsplittableError(f"the forward or backward pass writes parameter {names[0]!r}")
         attributes = state.capture_attributes(self._example.spec)
         self._may_depend_on_split |= bool(guard.backward_calls or attributes.get_carried_values())
-        self._has_backward_code |= guard.has_backward_code
+        # No mode sees the registration of a hook on a `grad_fn`.
+        self._has_backward_code |= guard.has_backward_code or state.global_variables.mentions_any(
+            _NODE_HOOK_NAMES
+        )
         # An array of zeros can hide that a buffer accumulates the rows.
         has_zero_array = not all(array.any() for array in decode_batch(self._example.batch).values())
         buffers = state.module_state.get_buffers() if has_zero_array else state.find_changed_buffers()
@@ -295,6 +302,31 @@ class JobTrial:
                 f"initial_snapshot {str(path)!r} has {len(unused)} tensors that the model lacks: "
                 f"{unused[:_MAX_REPORTED_NAMES]}; build the model with those layers, or remove the tensors"
             )
+
+
+def _record_outputs(
+    executor: TorchStageExecutor, example: ExampleStep, inputs: list[Buffer]
+) -> tuple[list[Buffer], list[Any]]:
+    """Return the payloads and the module's outputs. The trial's step reports a model's errors."""
+    outputs: list[Any] = []
+    with (
+        executor.module.register_forward_hook(lambda *call: outputs.append(call[-1])),
+        contextlib.suppress(Exception),
+    ):
+        return run_forward_passes(executor, example, inputs), outputs
+    return [], outputs
+
+
+def _find_row_shape_mismatch(whole_output: Any, microbatch_output: Any) -> str | None:
+    """A similarity matrix has the rows in a second dimension too, so its microbatches cannot be joined."""
+    shapes = (
+        [list(leaf.shape) for leaf in tree_leaves(output) if torch.is_tensor(leaf)]
+        for output in (whole_output, microbatch_output)
+    )
+    for whole, part in zip(*shapes, strict=False):
+        if whole[1:] != part[1:]:
+            return f"the last stage returns shape {whole} for the whole batch, and {part} for a microbatch"
+    return None
 
 
 def _check_tied_weights_size(names: list[str], payload_size: int) -> None:
