@@ -238,12 +238,65 @@ def test_forecast_has_the_trained_state_outside_the_state_dict(tmp_path, data_pa
             load_forecaster(weights, job_path)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one step leaves the forecast unchanged")
-def test_weights_only_export_without_late_state_is_refused(tmp_path, data_path):
-    job = replace(create_job(kind="late"), model=f"{__name__}:TransientForecaster", microbatch_count=1)
+class LateGain(nn.Module):
+    """Its gain changes after five steps, or with `rare`, in a branch that the example batch misses."""
+
+    def __init__(self, kind):
+        super().__init__()
+        self.kind, self.gain, self.linear = kind, 1.0, nn.Linear(24, 4)
+        self.register_buffer("count", torch.tensor(0), persistent=False)
+
+    def forward(self, inputs):
+        if self.training and self.kind == "assigned_buffer":
+            self.count = self.count + 1
+        elif self.training:
+            self.count += 1
+        is_due = {"gated": self.count >= 5, "once": self.count == 4, "rare": inputs.diff().abs().mean() < 0.5}
+        if self.training and is_due.get(self.kind):
+            self.gain = 2.0
+        return self.linear(inputs) * (2 if "buffer" in self.kind and self.count >= 5 else self.gain)
+
+
+class LateForecaster(FeatureForecaster):
+    def __init__(self, kind):
+        super().__init__()
+        self.kind = kind
+
+    def build_stage(self, stage, stage_count):
+        self.layer = LateGain(self.kind)
+        return self.layer
+
+    def create_scheduler(self, optimizer):
+        def compute_factor(step):
+            if self.kind == "scheduler" and step >= 5:
+                self.layer.gain = 2.0
+            return 1.0
+
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, compute_factor)
+
+
+MISSED_BRANCH = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the trial misses the branch"
+)
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        *("late", "buffer", "assigned_buffer", "gated", "scheduler"),
+        *(pytest.param(kind, marks=MISSED_BRANCH) for kind in ("once", "rare")),
+    ],
+)
+def test_weights_only_export_without_late_state_is_refused(tmp_path, data_path, kind):
+    name, stage_count = ("TransientForecaster", 2) if kind == "late" else ("LateForecaster", 1)
+    job = replace(
+        create_job(kind=kind), model=f"{__name__}:{name}", microbatch_count=1, stage_count=stage_count
+    )
     save_config(job_path := tmp_path / "job.toml", job)
     pipeline = start_pipeline(job)
     for batch in list_batches(job, data_path, 5):
+        if pipeline.step == 3 and kind != "rare":
+            load_forecaster(pipeline.export(tmp_path / "early_snapshot"), job_path)
         pipeline.run_step(decode_batch(batch))
     pipeline.export(snapshot := tmp_path / "snapshot")
     with pytest.raises(InvalidInputError, match="--full-state"):
@@ -272,6 +325,62 @@ def test_forecast_omits_the_state_of_the_training_rows(tmp_path, data_path, mode
             load_forecaster(weights, job_path)
 
 
+class MixedState(nn.Linear):
+    def __init__(self, is_count_used):
+        super().__init__(24, 4)
+        self.state, self.is_count_used = None, is_count_used
+
+    def forward(self, inputs):
+        state = self.state or {"hidden": 0.0, "step_count": 0}
+        output = super().forward(inputs) + state["hidden"]
+        if self.training:
+            self.state = {"hidden": output.detach(), "step_count": state["step_count"] + 1}
+        return output * (1 + state["step_count"] * self.is_count_used)
+
+
+class MixedStateForecaster(LateForecaster):
+    def build_stage(self, stage, stage_count):
+        return MixedState(self.kind == "used")
+
+
+@pytest.mark.parametrize("kind", ["used", "unused"])
+def test_trained_state_in_the_attribute_of_the_training_rows_is_refused(tmp_path, data_path, kind):
+    job = replace(create_job(kind=kind), model=f"{__name__}:MixedStateForecaster", microbatch_count=1)
+    save_config(job_path := tmp_path / "job.toml", job := replace(job, stage_count=1))
+    (pipeline := start_pipeline(job)).run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+    pipeline.export(full_state := tmp_path / "full_state", full_state=True)
+    with pytest.raises(InvalidInputError, match="separate") if kind == "used" else contextlib.nullcontext():
+        load_forecaster(full_state, job_path)
+
+
+class FlaggedState(nn.Linear):
+    def __init__(self):
+        super().__init__(24, 4)
+        self.hidden, self.has_hidden, self.step_count = None, False, 0
+
+    def forward(self, inputs):
+        output = (super().forward(inputs) + (self.hidden if self.has_hidden else 0)) * (1 + self.step_count)
+        if self.training:
+            self.hidden, self.has_hidden, self.step_count = output.detach(), True, self.step_count + 1
+        return output
+
+
+class FlaggedStateForecaster(FeatureForecaster):
+    def build_stage(self, stage, stage_count):
+        return FlaggedState()
+
+
+def test_forecast_omits_the_flag_of_the_state_of_the_training_rows(tmp_path, data_path):
+    job = replace(create_job(), model=f"{__name__}:FlaggedStateForecaster", microbatch_count=1, stage_count=1)
+    save_config(job_path := tmp_path / "job.toml", job)
+    (pipeline := start_pipeline(job)).run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+    forecaster = load_forecaster(pipeline.export(tmp_path / "full_state", full_state=True), job_path)
+    assert forecaster.predict_values(np.ones((3, 24))).shape == (3, 4)
+    assert [change.name for change in forecaster.find_changes().values()] == ["step_count", "training"]
+    with pytest.raises(InvalidInputError, match="--full-state"):
+        load_forecaster(pipeline.export(tmp_path / "weights"), job_path)
+
+
 class NamespaceOffset(nn.Module):
     def __init__(self):
         super().__init__()
@@ -289,7 +398,6 @@ class NamespaceForecaster(FeatureForecaster):
         return split_sequential(layers, stage, stage_count)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no export has another library's object")
 def test_forecast_has_the_trained_value_in_an_argparse_namespace_or_is_refused(tmp_path, data_path):
     job = replace(create_job(), model=f"{__name__}:NamespaceForecaster", microbatch_count=1)
     save_config(job_path := tmp_path / "job.toml", job)

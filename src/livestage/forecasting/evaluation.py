@@ -6,7 +6,7 @@ before the split, averaged per series, and then averaged over the series with eq
 """
 
 import functools
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -16,17 +16,22 @@ import torch
 from msgspec import Struct
 from msgspec.structs import replace
 from torch import nn
+from torch.utils._pytree import tree_leaves, tree_map
 
 from livestage.compute.check.trial import report_model_errors, suppress_model_errors
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.guards.generators import seed_generators
+from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.model import ModuleModel, StageSequential
 from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.partition.building import build_partial_module
 from livestage.compute.partition.forward_run import call_module
 from livestage.compute.state.assigned_buffers import AssignedBuffers
+from livestage.compute.state.counters import extrapolate_counters, find_counters, write_numbers
 from livestage.compute.state.initial_weights import resolve_build_version
+from livestage.compute.state.object_graph import Change, ObjectGraph
+from livestage.compute.state.optimizer import step_scheduler
 from livestage.forecasting.model import TrafficForecaster
 from livestage.forecasting.options import FORECASTER_MODEL
 from livestage.forecasting.series import FloatArray, IndexArray, Series
@@ -42,6 +47,7 @@ from livestage.storage.snapshots import SnapshotReader
 
 ORIGINS_PER_PASS = 256
 _TRIAL_ROW_COUNT = 32
+_LONG_STEP_COUNT = 10_000_000
 
 
 class Score(Struct, frozen=True):
@@ -95,29 +101,56 @@ class Forecaster:
         lower_bound = np.where(history.min(axis=1, keepdims=True) < 0, -np.inf, 0.0)
         return np.asarray(np.maximum(offset + scale * output.double().numpy(), lower_bound), np.float64)
 
+    def find_changes(self) -> dict[str, Change]:
+        return {change.path: change for loader in self._loaders for change in loader.find_changes()}
+
     def get_changed_shapes(self) -> dict[str, list[torch.Size]]:
-        return dict(item for loader in self._loaders for item in loader.get_changed_shapes().items())
+        """Map the path of each changed value to the shapes of its tensors."""
+        return {
+            path: [leaf.shape for leaf in tree_leaves(change.value) if torch.is_tensor(leaf)]
+            for path, change in self.find_changes().items()
+        }
 
     def restore_values(self, paths: Container[str]) -> None:
         """Give the attributes at `paths` their built values."""
         for loader in self._loaders:
             loader.restore_values(paths)
 
-    def train_transient_state(self, row_count: int = _TRIAL_ROW_COUNT) -> None:
-        """Train one step on the example batch, and undo its changes of the `state_dict`."""
+    def train_transient_state(self, row_count: int = _TRIAL_ROW_COUNT, step_count: int = 1) -> None:
+        """Train on the example batch, and undo the changes of the `state_dict`.
+
+        Of `step_count` steps, only the first two and the last run. The counters skip the others.
+        """
         model, module = self._model, self._module.train()
         weights = {name: tensor.clone() for name, tensor in module.state_dict().items()}
         arrays = model.create_example_batch()
-        batch = {
-            name: torch.tensor(array[np.arange(row_count) % len(array)]) for name, array in arrays.items()
-        }
-        optimizer = None
+        optimizer = scheduler = None
         with suppress_model_errors():  # `create_optimizer` may work only for a stage.
-            optimizer = model.create_optimizer(module)
-        with torch.enable_grad():
-            torch.autograd.backward(model.compute_loss(self._call_module(batch), batch))
-        if optimizer is not None:
-            optimizer.step()
+            scheduler = model.create_scheduler(optimizer := model.create_optimizer(module))
+        roots = {"model": model, "stage": module, "optimizer": optimizer, "scheduler": scheduler}
+        packages = GlobalVariables(model, module).packages
+        graph = ObjectGraph(roots, packages, module.state_dict(keep_vars=True).values())
+        graph.extend_coverage()
+        changes: list[list[Change]] = []
+        for index in range(min(step_count, 3)):
+            if index == 2:
+                values = extrapolate_counters(find_counters(changes[0], changes[1]), step_count - 1)
+                # A parameter group's rate could become negative.
+                write_numbers(
+                    graph, {key: item for key, item in values.items() if "param_groups" not in key.node_path}
+                )
+            batch = {
+                name: torch.tensor(array[np.arange(row_count) % len(array)]) for name, array in arrays.items()
+            }
+            with torch.enable_grad():
+                torch.autograd.backward(loss := model.compute_loss(self._call_module(batch), batch))
+            if optimizer is not None:
+                optimizer.step()
+            if scheduler is not None:
+                with suppress_model_errors():  # The schedule may end before `step_count`.
+                    step_scheduler(scheduler, loss.item())
+            module.zero_grad()
+            changes.append(graph.find_changes())
         module.load_state_dict(weights, strict=False)
         module.eval()
 
@@ -142,29 +175,77 @@ def _find_row_state(load_copy: Callable[[], Forecaster]) -> set[str]:
             return set()
         forecaster = load_copy()
         forecaster.train_transient_state(_TRIAL_ROW_COUNT // 2)
-        return {
+        changes = forecaster.find_changes()
+        paths = {
             path
             for path, value in forecaster.get_changed_shapes().items()
             if shapes.get(path, value) != value
         }
+        forecaster.restore_values(paths)
+        with suppress_model_errors():
+            forecaster.predict_values(_create_history(forecaster, _TRIAL_ROW_COUNT + 1))
+            return paths
+        # A flag of the same object marks that state as present.
+        nodes = {changes[path].node for path in paths}
+        return paths | {
+            path
+            for path, item in changes.items()
+            if item.node in nodes and type(item.value) is bool and item.name != "training"
+        }
     return set()
 
 
-def _needs_full_state(load_copy: Callable[[], Forecaster], row_paths: Container[str]) -> bool:
-    """Return whether a training step changes the forecasts through state outside the `state_dict`."""
-    forecasts = []
-    for is_trained in (True, False):
-        forecaster = load_copy()
-        history = _create_history(forecaster, _TRIAL_ROW_COUNT)
-        with suppress_model_errors(), suppress_output():  # The model may reject these rows.
-            if is_trained:
+def _are_different(first: FloatArray, second: FloatArray) -> bool:
+    return not np.allclose(first, second, rtol=1e-4, atol=1e-5, equal_nan=True)
+
+
+def _find_mixed_state(load_copy: Callable[[], Forecaster], row_paths: Iterable[str]) -> str | None:
+    """Name a value among `row_paths` that also has trained state on which the forecasts depend."""
+
+    def select_leaf(own: Any, later: Any) -> Any:
+        return own if torch.is_tensor(own) and _TRIAL_ROW_COUNT in own.shape else later
+
+    with suppress_model_errors(), suppress_output():  # The model may reject these rows.
+        with seed_generators(1):
+            (later := load_copy()).train_transient_state(step_count=3)
+        later_changes = later.find_changes()
+        for path in sorted(row_paths):
+            if isinstance(later_changes[path].value, torch.Tensor | bool):
+                continue
+            forecasts = []
+            for is_mixed in (False, True):
                 with seed_generators(1):
-                    forecaster.train_transient_state()
+                    (forecaster := load_copy()).train_transient_state()
+                if is_mixed:
+                    change = forecaster.find_changes()[path]
+                    value = tree_map(select_leaf, change.value, later_changes[path].value)
+                    change.node.write_value(change.name, value)
+                with seed_generators(2):
+                    forecasts.append(forecaster.predict_values(_create_history(forecaster, _TRIAL_ROW_COUNT)))
+            if _are_different(*forecasts):
+                return path
+    return None
+
+
+def _needs_full_state(
+    load_copy: Callable[[], Forecaster], row_paths: Container[str], step_counts: Iterable[int]
+) -> bool:
+    """Return whether that many training steps change the forecasts through state outside the `state_dict`."""
+
+    def compute_forecast(step_count: int) -> FloatArray | None:
+        forecaster = load_copy()
+        with suppress_model_errors(), suppress_output():  # The model may reject these rows.
+            if step_count:
+                with seed_generators(1):
+                    forecaster.train_transient_state(step_count=step_count)
             forecaster.restore_values(row_paths)
             with seed_generators(2):
-                forecasts.append(forecaster.predict_values(history))
-    return len(forecasts) == 2 and not np.allclose(
-        forecasts[0], forecasts[1], rtol=1e-4, atol=1e-5, equal_nan=True
+                return forecaster.predict_values(_create_history(forecaster, _TRIAL_ROW_COUNT))
+        return None
+
+    return (expected := compute_forecast(0)) is not None and any(
+        actual is not None and _are_different(actual, expected)
+        for actual in map(compute_forecast, step_counts)
     )
 
 
@@ -182,12 +263,20 @@ def load_forecaster(snapshot: Path, job_path: Path | None = None) -> Forecaster:
             load_copy = functools.partial(
                 _load_window_model, resolve_build_version(job, snapshot), weights, reader
             )
-            row_paths = (
-                _find_row_state(functools.partial(load_copy, loads_attributes=False))
-                if reader.step
-                else set()
-            )
-            if reader.step and not reader.is_full_state and _needs_full_state(load_copy, row_paths):
+            build_copy = functools.partial(load_copy, loads_attributes=False)
+            row_paths = _find_row_state(build_copy) if reader.step else set()
+            if row_paths and (path := _find_mixed_state(build_copy, row_paths)):
+                raise InvalidInputError(
+                    f"{path} of {job.model!r} has both the state of the training rows, which a forecast "
+                    "omits, and other trained state; keep them in separate attributes"
+                )
+            # A successor's counters continue from those of its `initial_snapshot`.
+            step_counts = sorted({1, reader.step or 1, _LONG_STEP_COUNT if job.initial_snapshot else 1})
+            if (
+                reader.step
+                and not reader.is_full_state
+                and _needs_full_state(load_copy, row_paths, step_counts)
+            ):
                 raise InvalidInputError(
                     f"the forecasts of {job.model!r} depend on attributes or non-persistent buffers that "
                     f"training changes, which snapshot {str(snapshot)!r} lacks; export with --full-state"

@@ -4,12 +4,11 @@ from collections.abc import Container
 
 import torch
 from torch import nn
-from torch.utils._pytree import tree_leaves
 
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.model import PipelineModel
 from livestage.compute.state.attribute_values import DISCARDED, decode_attribute
-from livestage.compute.state.object_graph import ObjectGraph
+from livestage.compute.state.object_graph import Change, ObjectGraph
 from livestage.compute.state.resplit_attributes import add_root_paths, normalize_path, read_attribute_tensors
 from livestage.compute.state.stage_state import ATTRIBUTES_KEY, MODEL_ROOT
 from livestage.compute.state.values import decode_values
@@ -29,12 +28,8 @@ class TrainedStateLoader:
         self._graph.objects = add_root_paths(self._graph.objects)
         self._buffers = dict(module.named_buffers(remove_duplicate=False))
 
-    def get_changed_shapes(self) -> dict[str, list[torch.Size]]:
-        """Map the path of each changed value to the shapes of its tensors."""
-        return {
-            change.path: [leaf.shape for leaf in tree_leaves(change.value) if torch.is_tensor(leaf)]
-            for change in self._graph.find_changes()
-        }
+    def find_changes(self) -> list[Change]:
+        return self._graph.find_changes()
 
     def restore_values(self, paths: Container[str]) -> None:
         for change in self._graph.find_changes():

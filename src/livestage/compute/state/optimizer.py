@@ -35,6 +35,13 @@ _OPTIONAL_MOMENTS = (
 """A class, a moment that it always has, and by setting those that only its first step creates, as zeros."""
 
 
+def step_scheduler(scheduler: torch.optim.lr_scheduler.LRScheduler, loss: float) -> None:
+    if isinstance(scheduler, ReduceLROnPlateau):
+        scheduler.step(loss)
+    else:
+        scheduler.step()
+
+
 class StageOptimizer:
     """`optimizer` is `None` only for a stage without trainable parameters."""
 
@@ -185,11 +192,10 @@ class StageOptimizer:
         return self.starts_frozen and not any(hooks) and all(item.grad is None for item in self._names)
 
     def advance_scheduler(self, loss: float) -> None:
-        if isinstance(self.scheduler, ReduceLROnPlateau):
-            self.scheduler.step(loss)
-        elif self.scheduler is not None:
-            vars(self.optimizer)["_opt_called"] = True  # The scheduler warns unless step() has set this.
-            self.scheduler.step()
+        if self.scheduler is not None:
+            if not isinstance(self.scheduler, ReduceLROnPlateau):
+                vars(self.optimizer)["_opt_called"] = True  # The scheduler warns unless step() has set this.
+            step_scheduler(self.scheduler, loss)
 
     def _list_state(self) -> list[tuple[str, Any]]:
         """Return the parameters' values in `state` as (`key/parameter`, value), in a fixed order."""
