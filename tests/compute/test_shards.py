@@ -301,16 +301,28 @@ def test_sum_that_a_snapshot_has_changed_is_refused(tmp_path):
         build_manifest(replace(job, initial_snapshot=str(path)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only step 1 tests a changed buffer")
-def test_rare_sum_that_a_snapshot_has_changed_has_all_shards_or_is_refused(tmp_path):
-    job = create_job(Stateful, action="add_row_count", threshold=TRIGGER_VALUE)
+@pytest.mark.parametrize(
+    "action",
+    [
+        "add_row_count",
+        pytest.param(
+            "sum_rows",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it changes as an average does"
+            ),
+        ),
+    ],
+)
+def test_rare_sum_that_a_snapshot_has_changed_has_all_shards_or_is_refused(tmp_path, action):
+    job = create_job(Stateful, action=action, threshold=TRIGGER_VALUE)
     weights = LocalPipeline(job).load_weights(tmp_path)
     safetensors.torch.save_file(weights | {"0.total": torch.tensor(100.0)}, path := tmp_path / "initial")
     pipeline = LocalPipeline(replace(job, initial_snapshot=str(path)))
     pipeline.run_step(create_batch(0, 9))
     with contextlib.suppress(InvalidInputError):
-        pipeline.run_step(create_rising_batch())
-        assert pipeline.load_weights(tmp_path)["0.total"] == 109
+        pipeline.run_step(batch := create_rising_batch())
+        increment = 9 if action == "add_row_count" else abs(batch["features"]).sum()
+        assert pipeline.load_weights(tmp_path)["0.total"].item() == pytest.approx(100 + increment, rel=1e-6)
 
 
 @pytest.mark.parametrize("boundary_bits", [32, 8])

@@ -278,17 +278,85 @@ def test_number_that_is_unchanged_or_unread_trains(tmp_path, kind):
     assert replaying.results == pipeline.results
 
 
-class LossFeedback(InputScale):
+class LossFeedback(Base):
+    """`BATCHES[1]` changes `divisor` and `spike_count`. `kind` selects their use in `get_inputs`."""
+
+    def __init__(self, kind):
+        super().__init__(kind)
+        self.divisor, self.spike_count = 1.0, 0
+
+    def get_inputs(self, batch):
+        if self.kind == "assigned":
+            return batch["features"] / self.divisor
+        if self.kind in ("counted", "below_limit") and batch["features"].max() < 5:
+            return batch["features"] / (2 if self.spike_count > (self.kind == "below_limit") * 100 else 1)
+        return batch["features"]
+
     def compute_loss(self, output, batch):
         if batch["features"].max() > 5:
-            self.scale = 2.0
-        return Base.compute_loss(self, output, batch)
+            if self.kind in ("assigned", "unread"):
+                self.divisor = 2.0
+            else:
+                self.spike_count += 1
+        return super().compute_loss(output, batch)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no payload names a number of the model object")
-def test_number_that_the_loss_stores_for_get_inputs_trains_or_is_refused(tmp_path):
-    with contextlib.suppress(InvalidInputError):
-        assert_equals_unsplit(start_pipeline(create_job(LossFeedback, kind="disabled")), BATCHES, tmp_path)
+@pytest.mark.parametrize(("kind", "shard_count"), [("assigned", 1), ("assigned", 2), ("counted", 1)])
+def test_number_that_the_loss_stores_for_get_inputs_halts_but_replays(kind, shard_count):
+    pipeline = start_pipeline(create_job(LossFeedback, shard_count, shard_count, kind=kind))
+    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
+        executor.is_replaying = True
+    for batch in BATCHES[:2]:
+        pipeline.run_step(batch)
+    with pytest.raises(InvalidInputError, match=r"stage 1 changes model\.\w+ and stage 0 reads it"):
+        pipeline.run_step(BATCHES[0])
+    for batch in BATCHES:
+        replaying.run_step(batch)
+
+
+@pytest.mark.parametrize("kind", ["unread", "below_limit"])
+def test_number_of_the_loss_that_changes_no_input_trains(tmp_path, kind):
+    assert_equals_unsplit(pipeline := start_pipeline(create_job(LossFeedback, kind=kind)), BATCHES, tmp_path)
+    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
+        executor.is_replaying = True
+    for batch in BATCHES:
+        replaying.run_step(batch)
+    assert replaying.results == pipeline.results
+
+
+class AnnealedInput(Base):
+    """Every stage's optimizer changes `temperature` alike, and no batch reaches the reset in the loss."""
+
+    temperature = 1.0
+
+    def create_optimizer(self, module):
+        (optimizer := super().create_optimizer(module)).register_step_post_hook(self.anneal_temperature)
+        return optimizer
+
+    def anneal_temperature(self, *_):
+        self.temperature *= 0.5
+
+    def get_inputs(self, batch):
+        return batch["features"] * self.temperature
+
+    def compute_loss(self, output, batch):
+        if output.isnan().any():
+            self.temperature = 1.0
+        return super().compute_loss(output, batch)
+
+
+def test_number_that_every_stage_changes_for_get_inputs_trains(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(AnnealedInput)), BATCHES, tmp_path)
+
+
+@pytest.mark.cluster
+def test_number_that_the_loss_stores_for_get_inputs_halts_a_running_job(tmp_path):
+    with LocalCluster(tmp_path / "cluster", create_job(LossFeedback, kind="assigned"), 4) as cluster:
+        for sequence_number, batch in enumerate(BATCHES[1::-1], 1):
+            cluster.client.submit_batch(batch, "feed", sequence_number)
+        assert "stage 1 changes model.divisor" in str(
+            cluster.wait_for_status(lambda status: status.halt).halt
+        )
 
 
 class CountingLayer(Dense):
@@ -383,18 +451,36 @@ class RateFromLoss(Base):
 
     def create_optimizer(self, module):
         groups = [{"params": layer.parameters(), "name": name} for name, layer in module.named_children()]
-        self.optimizer = torch.optim.SGD(groups if "named" in self.kind else module.parameters(), lr=0.1)
+        if self.kind.startswith("decay"):
+            groups = [
+                {
+                    "params": [item for item in module.parameters() if item.ndim == ndim],
+                    "is_decayed": ndim > 1,
+                }
+                for ndim in (1, 2)
+            ]
+        self.optimizer = torch.optim.SGD(
+            module.parameters() if self.kind in ("", "frozen") else groups, lr=0.1
+        )
         return self.optimizer
 
     def compute_loss(self, output, batch):
+        rate = 0.01 if batch["features"].max() > 5 else 0.1
+        if self.kind == "named_last":
+            self.optimizer.param_groups[-1]["lr"] = rate
         for group in self.optimizer.param_groups:
-            if self.kind != "named_head" or group["name"] == "1":
-                group["lr"] = 0.01 if batch["features"].max() > 5 else 0.1
+            if self.kind == "named_last":
+                assert group["lr"] > 0
+            elif self.kind == "decayed_only":
+                group["lr"] = rate if group["is_decayed"] else 0.1
+            elif self.kind != "named_head" or group["name"] == "1":
+                group["lr"] = rate
         return super().compute_loss(output, batch)
 
 
-def test_rate_that_the_loss_sets_halts_but_replays():
-    pipeline = start_pipeline(create_job(RateFromLoss))
+@pytest.mark.parametrize("kind", ["", "named", "decay"])
+def test_rate_that_the_loss_sets_halts_but_replays(kind):
+    pipeline = start_pipeline(create_job(RateFromLoss, kind=kind))
     pipeline.run_step(BATCHES[0])
     with pytest.raises(InvalidInputError, match="compute_loss changes 'lr'"):
         pipeline.run_step(BATCHES[1])
@@ -403,20 +489,22 @@ def test_rate_that_the_loss_sets_halts_but_replays():
     replaying.run_step(BATCHES[1])
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "frozen",
-        "named_head",
-        pytest.param(
-            "named",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like named_head"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("kind", ["frozen", "named_head", "named_last"])
 def test_rate_that_the_loss_sets_trains(tmp_path, kind):
-    with contextlib.suppress(InvalidInputError) if kind == "named" else contextlib.nullcontext():
-        assert_equals_unsplit(start_pipeline(create_job(RateFromLoss, kind=kind)), BATCHES, tmp_path)
+    assert_equals_unsplit(pipeline := start_pipeline(create_job(RateFromLoss, kind=kind)), BATCHES, tmp_path)
+    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
+        executor.is_replaying = True
+    for batch in BATCHES:
+        replaying.run_step(batch)
+    assert replaying.results == pipeline.results
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last stage lacks the other stages' groups")
+def test_rate_of_groups_that_the_loss_selects_in_all_stages_trains_or_is_refused(tmp_path):
+    with contextlib.suppress(InvalidInputError):
+        assert_equals_unsplit(
+            start_pipeline(create_job(RateFromLoss, kind="decayed_only")), BATCHES, tmp_path
+        )
 
 
 @pytest.mark.cluster

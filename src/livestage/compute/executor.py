@@ -327,15 +327,13 @@ class TorchStageExecutor:
         self.built.state.begin_step(spec)
         self.built.gradients.mode.is_exact = spec.loss_mode is not LossMode.MICROBATCH_MEAN
         self._passes = StepPasses(self.built, spec, shard, batch, self._host_inputs)
-        if (
-            self._passes.is_checked
-            and shard is not None
-            and self._host_attributes is None
-            and self.built.shared_input_attributes
-        ):
-            self._passes.record_input_changes()
-            self.built.state.restore_version()
-            self.built.state.global_variables.discard_changes()
+        if self._passes.is_checked and shard is not None and self._host_attributes is None:
+            if self.built.shared_input_attributes:
+                self._passes.record_input_changes()
+                self.built.state.restore_version()
+                self.built.state.global_variables.discard_changes()
+            if self.built.loss_feedback_attributes:
+                self._passes.check_loss_feedback()
         is_int8 = spec.full_plan.matmul_precision == "int8"
         self.built.gradients.set_quantized_weights(self.built.state.quantized_weights if is_int8 else None)
 
@@ -382,7 +380,8 @@ class TorchStageExecutor:
 
     def _check_no_accumulator(self, shard: int) -> None:
         """Called after the passes of `shard`. Unless it raises, their results stay."""
-        old, new = find_changes(self.built, self._tested_buffers, is_first_only=self.passes.spec.step > 1)
+        microbatch_count = len(get_shard_microbatches(spec := self.passes.spec, shard))
+        old, new = find_changes(self.built, self._tested_buffers, spec.step > 1, microbatch_count)
         if not old:
             return
         first_old, first_new = find_changes(self.built, self._tested_buffers, is_first_only=True)
@@ -412,7 +411,6 @@ class TorchStageExecutor:
 
         entry = find_row_sum(old, new, functools.partial(try_variant, repeats_rows=True))
         if entry is None and first_old:
-            microbatch_count = len(get_shard_microbatches(transcript.spec, shard))
             entry = find_accumulator(first_old, first_new, microbatch_count, try_variant)
         if entry is not None:
             raise create_shard_dependence_error(f"buffer {entry.name!r} of stage {self._stage}")

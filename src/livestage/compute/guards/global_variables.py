@@ -5,6 +5,7 @@ the default ones. A step may change one that is only logged, and may add to a ca
 tests. Any other change is refused.
 """
 
+import ast
 import functools
 import inspect
 import sys
@@ -120,6 +121,17 @@ class GlobalVariables:
         """Return whether the model's source has one of `names`."""
         return any(map(self._get_source_index().mentions.get, names))
 
+    def list_assigning_functions(self, name: str) -> set[str]:
+        """Return the names of the functions in the model's source that assign an attribute `name`."""
+        index = self._get_source_index()
+        return {
+            function.name
+            for node in index.mentions[name]
+            if isinstance(node, ast.Attribute)
+            and isinstance(node.ctx, ast.Store)
+            and (function := next(index.iterate_functions(node), None)) is not None
+        }
+
     def list_mutable_objects(self) -> list[Any]:
         return [node.target for node in self._graph.nodes.values()]
 
@@ -186,7 +198,7 @@ class GlobalVariables:
                     "another stage or holder would not see; make it an attribute of a module"
                 )
             entries |= {
-                (change.path, key): CacheEntry(value, _describe_value(value))
+                (change.path, key): CacheEntry(value, describe_value(value))
                 for key, value in additions.items()
             }
         return entries
@@ -206,7 +218,7 @@ def _find_additions(change: Change) -> dict[object, Any] | None:
         if initial.get(key) is None or _has_grown(initial[key], value)
     }
     is_replaced = any(
-        _describe_value(changed[key]) != _describe_value(initial[key]) for key in changed.keys() - additions
+        describe_value(changed[key]) != describe_value(initial[key]) for key in changed.keys() - additions
     )
     return None if is_replaced else additions
 
@@ -218,12 +230,12 @@ def _has_grown(initial: Any, value: Any) -> bool:
         type(old) is type(new) is torch.Tensor
         and old.ndim == new.ndim
         and old.shape != new.shape
-        and _describe_value(new[tuple(map(slice, old.shape))]) == _describe_value(old)
+        and describe_value(new[tuple(map(slice, old.shape))]) == describe_value(old)
         for old, new in zip(old_leaves, new_leaves, strict=True)
     )
 
 
-def _describe_value(value: Any) -> list[object]:
+def describe_value(value: Any) -> list[object]:
     description: list[object] = []
     for leaf in tree_leaves(value):
         if isinstance(leaf, torch.Tensor):

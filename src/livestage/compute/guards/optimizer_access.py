@@ -58,16 +58,87 @@ def _has_group_selector(groups: Sequence[dict[str, Any]], optimizer: object) -> 
     )
 
 
+def _find_changed_numbers(previous: dict[str, Any], group: dict[str, Any]) -> set[str]:
+    return {
+        str(key)
+        for key, value in group.items()
+        if isinstance(value, int | float) and key in previous and value != previous[key]
+    }
+
+
+def _replace_keys(groups: Sequence[dict[Any, Any]], old_type: type, new_type: type) -> None:
+    for group in groups:
+        items = [(new_type(key) if type(key) is old_type else key, value) for key, value in group.items()]
+        group.clear()
+        group.update(items)
+
+
 @contextlib.contextmanager
-def refuse_group_changes(groups: Sequence[dict[str, Any]], optimizer: object) -> Iterator[None]:
-    """Refuse a change of all `groups`, unless one has a selector. `optimizer` may be a wrapper."""
+def _observe_loops(optimizer: object) -> Iterator[set[str]]:
+    """Yield a set. At the exit, it has the numbers that a loop has set in every group, without a selection.
+
+    A lookup of any other key, except `initial_lr`, counts as a selection.
+    """
+    groups, read_keys, changed_keys = vars(optimizer)["param_groups"], set[str](), set[str]()
+
+    class ObservedKey(str):
+        """A dict calls `__eq__` in each lookup, because the caller's key is another object."""
+
+        __hash__ = str.__hash__
+
+        def __eq__(self, other: object) -> bool:
+            if type(other) is str and str(self) == other:
+                read_keys.add(other)
+            return str.__eq__(self, other)
+
+        def __reduce__(self) -> tuple[Any, ...]:
+            return str, (str(self),)
+
+    class ObservedGroups(list[dict[str, Any]]):
+        def __iter__(self) -> Iterator[dict[str, Any]]:
+            changes = []
+            for group in self[:]:
+                previous = group.copy()
+                yield group
+                changes.append(_find_changed_numbers(previous, group))
+            changed_keys.update(set.intersection(*changes))
+
+        def __reduce__(self) -> tuple[Any, ...]:
+            return list, (self[:],)
+
+    _replace_keys(groups, str, ObservedKey)
+    vars(optimizer)["param_groups"] = observed = ObservedGroups(groups)
+    try:
+        yield changed_keys
+    finally:
+        groups[:] = observed[:]
+        if vars(optimizer)["param_groups"] is observed:
+            vars(optimizer)["param_groups"] = groups
+        _replace_keys(groups, ObservedKey, str)
+    if not read_keys <= {*changed_keys, "initial_lr"}:
+        changed_keys.clear()
+
+
+def can_loss_list_groups(model: PipelineModel) -> bool:
+    return any("param_groups" in code.co_names for code in list_reachable_code(model.compute_loss))
+
+
+@contextlib.contextmanager
+def refuse_group_changes(
+    groups: Sequence[dict[str, Any]], optimizer: object, observes_loops: bool
+) -> Iterator[None]:
+    """Refuse a change of all `groups`, unless the loss may use a selector. `optimizer` may be a wrapper."""
     previous = list(map(dict, groups))
-    yield
-    for key in previous[0] if previous else ():
-        if all(
-            isinstance(value := group.get(key), int | float) and key in old and value != old[key]
-            for group, old in zip(groups, previous, strict=False)
-        ) and not _has_group_selector(groups, optimizer):
+    is_observed = (
+        observes_loops
+        and getattr(optimizer, "__dict__", {}).get("param_groups") is groups
+        and _has_group_selector(groups, optimizer)
+    )
+    with _observe_loops(optimizer) if is_observed else contextlib.nullcontext(set[str]()) as unselected_keys:
+        yield
+    changes = [_find_changed_numbers(*pair) for pair in zip(previous, groups, strict=False)]
+    for key in sorted(set.intersection(*changes)) if changes else ():
+        if key in unselected_keys or not _has_group_selector(groups, optimizer):
             raise InvalidInputError(
                 f"compute_loss changes {key!r} of the groups, but each stage has its own optimizer; "
                 "scale the loss instead, or use a scheduler"

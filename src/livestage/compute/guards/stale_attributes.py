@@ -10,6 +10,7 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_leaves
 
+from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.guards.reachable_code import list_reachable_code
 from livestage.compute.model import PipelineModel
 from livestage.compute.partition.stage import ModuleStage
@@ -23,6 +24,7 @@ from livestage.compute.state.stage_state import StageState
 from livestage.protocol.errors import InvalidInputError
 
 _MODULE_MEMBERS = frozenset(vars(nn.Module()))
+_BUILDING_FUNCTIONS = frozenset({"__init__", "build_stage", "build_module"})
 _HOST_VALUE_NAMES = frozenset(
     {
         *("time", "time_ns", "monotonic", "monotonic_ns", "perf_counter", "perf_counter_ns", "process_time"),
@@ -39,13 +41,26 @@ def create_stale_read_error(name: str, writer: int, reader: int) -> InvalidInput
     )
 
 
+def _list_assigned_names(function: object) -> set[str]:
+    instructions = (item for code in list_reachable_code(function) for item in dis.get_instructions(code))
+    return {item.argval for item in instructions if item.opname == "STORE_ATTR"}
+
+
 def list_shared_input_attributes(model: PipelineModel) -> set[str]:
     """Return the attribute names that `get_inputs` may assign and `compute_loss` may read."""
     read_names = {name for code in list_reachable_code(model.compute_loss) for name in code.co_names}
-    instructions = (
-        item for code in list_reachable_code(model.get_inputs) for item in dis.get_instructions(code)
-    )
-    return read_names & {item.argval for item in instructions if item.opname == "STORE_ATTR"}
+    return read_names & _list_assigned_names(model.get_inputs)
+
+
+def list_loss_feedback_attributes(model: PipelineModel, variables: GlobalVariables) -> set[str]:
+    """Return the attribute names that `get_inputs` may read, and that only `compute_loss` changes."""
+    codes = list_reachable_code(model.get_inputs)
+    names = {name for code in codes for name in (*code.co_names, *code.co_consts) if isinstance(name, str)}
+    if names := names & _list_assigned_names(model.compute_loss):
+        for function in (model.get_inputs, model.create_optimizer, model.create_scheduler):
+            names -= _list_assigned_names(function)
+    writers = _BUILDING_FUNCTIONS | {code.co_name for code in list_reachable_code(model.compute_loss)}
+    return {name for name in names if variables.list_assigning_functions(name) <= writers}
 
 
 class StaleAttributes:

@@ -1,10 +1,11 @@
 """Finds a buffer that accumulates rows, of which a sharded step would keep only those of shard 0.
 
 The test repeats a shard's passes with other inputs and other initial values of the buffers. It runs in the
-step that first changes a buffer, and in step 1. That is a function of the state and the step, so a restart
-never refuses a committed step.
+step that first changes a buffer, in step 1, and if the change looks like a count of rows. That is a function
+of the state and the step, so a restart never refuses a committed step.
 """
 
+import math
 from collections.abc import Callable
 
 import torch
@@ -32,21 +33,31 @@ def list_tested_buffers(stage: BuiltStage) -> list[TensorEntry]:
 
 
 def find_changes(
-    stage: BuiltStage, entries: list[TensorEntry], is_first_only: bool
+    stage: BuiltStage, entries: list[TensorEntry], is_first_only: bool, max_call_count: float = math.inf
 ) -> tuple[Buffers, Buffers]:
     """Return the old and new values of the `entries` that the passes have changed.
 
-    With `is_first_only`, the old value must be the built one.
+    With `is_first_only`, the old value must be the built one, or an element must gain over `max_call_count`
+    in a buffer of integers that only rise.
     """
     state, old, new = stage.state, {}, {}
     digests = state.initial.create_baseline().buffers
     for entry, value in state.find_changed_buffers().items():
         previous = state.get_stored_tensor(entry)
         if entry in entries and (
-            not is_first_only or compute_tensor_digest(previous) == digests.get(entry.name)
+            not is_first_only
+            or compute_tensor_digest(previous) == digests.get(entry.name)
+            or _is_count(convert_buffer(previous), convert_buffer(value), max_call_count)
         ):
             old[entry], new[entry] = convert_buffer(previous), convert_buffer(value)
     return old, new
+
+
+def _is_count(old: torch.Tensor, new: torch.Tensor, max_call_count: float) -> bool:
+    increments = new - old
+    return bool(increments.max() > max_call_count and increments.min() >= 0) and not any(
+        item.frac().any() for item in (old, new)
+    )
 
 
 def convert_buffer(value: torch.Tensor) -> torch.Tensor:

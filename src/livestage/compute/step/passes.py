@@ -19,11 +19,17 @@ from torch.utils._pytree import tree_leaves
 
 from livestage.compute.guards.generators import seed_generators
 from livestage.compute.guards.global_flags import Flags, use_flags
+from livestage.compute.guards.global_variables import describe_value
 from livestage.compute.guards.host_inputs import HostInputs, RecordedInputs
-from livestage.compute.guards.optimizer_access import refuse_group_changes
+from livestage.compute.guards.optimizer_access import can_loss_list_groups, refuse_group_changes
 from livestage.compute.guards.parameter_writes import ParameterWrites
 from livestage.compute.guards.repetition import suppress_output
-from livestage.compute.guards.stale_attributes import StaleAttributes, list_shared_input_attributes
+from livestage.compute.guards.stale_attributes import (
+    StaleAttributes,
+    create_stale_read_error,
+    list_loss_feedback_attributes,
+    list_shared_input_attributes,
+)
 from livestage.compute.guards.step_guard import ExactStepGuard, StepGuard
 from livestage.compute.model import PipelineModel
 from livestage.compute.numerics import _native
@@ -31,6 +37,8 @@ from livestage.compute.numerics.convolution import are_native_convolutions_enabl
 from livestage.compute.numerics.fast_operators import are_fast_operators_enabled
 from livestage.compute.numerics.threaded_operators import install_threaded_operators
 from livestage.compute.partition.forward_run import RunRules, run_rules
+from livestage.compute.state.attribute_values import DISCARDED
+from livestage.compute.state.object_graph import Change
 from livestage.compute.state.stage_state import MODEL_ROOT, StageState
 from livestage.compute.step.aliases import create_views, merge_aliases
 from livestage.compute.step.batch_edits import BatchEdits
@@ -57,7 +65,7 @@ from livestage.compute.tensors import (
     encode_payload,
 )
 from livestage.protocol.digests import Buffer, compute_digest
-from livestage.protocol.errors import CorruptDataError, InvariantError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError, InvariantError
 from livestage.protocol.job import JobConfig
 from livestage.protocol.records import LossMode, StepSpec
 from livestage.protocol.releases import RecordedSpec, Release, get_release
@@ -115,6 +123,15 @@ class BuiltStage:
     def shared_input_attributes(self) -> set[str]:
         is_needed = self.is_last and not self.is_first and self.config.has_compute_fixes
         return list_shared_input_attributes(self.model) if is_needed else set()
+
+    @functools.cached_property
+    def can_loss_list_groups(self) -> bool:
+        return can_loss_list_groups(self.model)
+
+    @functools.cached_property
+    def loss_feedback_attributes(self) -> set[str]:
+        is_needed = self.is_last and not self.is_first and self.config.has_compute_fixes
+        return list_loss_feedback_attributes(self.model, self.state.global_variables) if is_needed else set()
 
 
 @dataclass
@@ -244,20 +261,61 @@ class StepPasses:
             name: inspect.getattr_static(stage.model, name, None) for name in stage.shared_input_attributes
         }
         for index in get_shard_microbatches(self.spec, self.shard or 0):
-            seed = derive_seed(stage.config, Phase.FORWARD, 0, self.spec.step, index)
-            with (
-                MODEL_CODE_LOCK,
-                seed_generators(seed, stage.state.global_variables.generators),
-                use_flags(stage.flags),
-                ParameterWrites(stage.state.module_state.parameter_names).intercept(),
-                suppress_output(),
-                contextlib.suppress(Exception),  # It may need a layer of stage 0.
-            ):
-                stage.model.get_inputs(self._copy_rows(index))
+            with contextlib.suppress(Exception):  # It may need a layer of stage 0.
+                self._repeat_get_inputs(index)
                 for name, old in previous.items():
                     new = inspect.getattr_static(stage.model, name, None)
                     if isinstance(new, numbers.Number | str) and new is not old and new != old:
                         self._writers[f"{MODEL_ROOT}.{name}"] = 0
+
+    def _repeat_get_inputs(self, index: int) -> tuple[Any, dict[str, torch.Tensor]]:
+        """Return its result, and the rows as it leaves them."""
+        stage, rows = self._stage, self._copy_rows(index)
+        seed = derive_seed(stage.config, Phase.FORWARD, 0, self.spec.step, index)
+        with (
+            MODEL_CODE_LOCK,
+            seed_generators(seed, stage.state.global_variables.generators),
+            use_flags(stage.flags),
+            ParameterWrites(stage.state.module_state.parameter_names).intercept(),
+            suppress_output(),
+        ):
+            return stage.model.get_inputs(rows), rows
+
+    def check_loss_feedback(self) -> None:
+        """Call it before the passes. Refuse inputs that depend on a value which an earlier loss assigned.
+
+        Stage 0 has the built value, since no payload names a number that `compute_loss` assigns.
+        """
+        stage, state = self._stage, self._stage.state
+        changes = [
+            change
+            for change in state.attributes.graph.find_changes(state.model_nodes)
+            if change.name in stage.loss_feedback_attributes
+            and not state.global_variables.logged_values.contains_attribute(change.name, is_of_layer=False)
+        ]
+
+        def describe_inputs(built_values: list[Change]) -> object:
+            try:
+                for change in built_values:
+                    change.node.write_value(change.name, change.initial)
+                with state.attributes.track_reads():
+                    microbatches = get_shard_microbatches(self.spec, self.shard or 0)
+                    return describe_value(list(map(self._repeat_get_inputs, microbatches)))
+            except InvalidInputError:  # The loss did not read the value first, so the state lacks it.
+                return DISCARDED
+            except Exception:  # It may need a layer of stage 0.
+                return None
+            finally:
+                state.restore_version()
+                state.global_variables.discard_changes()
+
+        if (
+            changes
+            and isinstance(stale := describe_inputs(changes), list)
+            and describe_inputs([]) not in (stale, None)
+            and describe_inputs(changes) == stale
+        ):
+            raise create_stale_read_error(changes[0].path, stage.index, 0)
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
         self._begin_pass(StagePass(True, index))
@@ -378,7 +436,10 @@ class StepPasses:
         inputs = (leaf for item in self._microbatches.values() for leaf in item.inputs if leaf is not None)
         is_checked = self.is_checked and any(leaf.requires_grad for leaf in inputs)
         optimizer = self._stage.state.optimizer
-        with refuse_group_changes(optimizer.groups if is_checked else (), optimizer.optimizer):
+        groups = optimizer.groups if is_checked else ()
+        with refuse_group_changes(
+            groups, optimizer.optimizer, is_checked and self._stage.can_loss_list_groups
+        ):
             return compute_scalar_loss(self._stage.model, output, batch)
 
     def _add_weighted_loss(self, microbatch: _Microbatch, weight: float) -> None:
