@@ -491,6 +491,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [No export of a model with a carried recurrent state could forecast](bugs/forecast-fails-with-carried-state.md)
 - [A history list in a dict halted the job](bugs/list-in-dict-halts-job.md)
 - [A learning-rate scale broke weight constraints](bugs/rate-scale-breaks-constraint.md)
+- [The order of a set swapped tensors between stages](bugs/set-order-swaps-tensors.md)
+- [A similarity matrix was joined from microbatches](bugs/similarity-matrix-keeps-microbatches.md)
+- [A layer read a counter that only the loss advanced](bugs/shared-counter-read-stale.md)
+- [An unfrozen stage had another position in the schedule](bugs/unfrozen-stage-restarts-schedule.md)
+- [`forecast` started at the slot of the last empty row](bugs/forecast-repeats-last-slot.md)
+- [`forecast` dropped a step count beside a carried state](bugs/forecast-drops-count-beside-rows.md)
+- [A small term of the loss covered only the last stage](bugs/small-loss-term-covers-last-stage.md)
+- [No validation worked for a module from `from_pretrained`](bugs/from-pretrained-validation-fails.md)
+- [A new head of `from_pretrained` without kernels is refused (open)](bugs/from-pretrained-new-head-refused.md)
 - [A frozen stage never ran the optimizer's hooks](bugs/frozen-stage-misses-step-hook.md)
 - [The loss read an untrained copy of another stage's layer](bugs/loss-reads-untrained-copy.md)
 - [Clipping by a global norm was accepted while it was inactive](bugs/inactive-global-clip-accepted.md)

@@ -5,6 +5,7 @@
 - **Cause:** only the `state_dict` was loaded.
 - **Fix:** a full-state export's non-persistent buffers and attributes are loaded. A weights-only export lacks them, so a copy of the model trains on the example batch and gets the export's `state_dict` back. If its forecast then differs from an untrained copy's, the command asks for `--full-state`.
 - **Rejected:** further tensors in a weights-only export would break `load_state_dict`. Refusing every model with changed attributes would refuse caches of constants.
-- **Open:** with a weights-only export, that step misses state that only a scheduler, a later step or a rare branch changes: `test_weights_only_export_without_late_state_is_refused`.
+- **Second fix:** one step missed state that a scheduler or a later step changes. A further copy now trains two steps with the scheduler, advances every number that they change to the export's step, and trains one more. A successor's counters are also tested at 10,000,000 steps.
+- **Open:** state that only a rare branch changes, or only one of the skipped steps. The export has no trace of it: `test_weights_only_export_without_late_state_is_refused`.
 - **Test:** `test_forecast_has_the_trained_state_outside_the_state_dict` in `tests/forecasting/test_window_model.py`.
-- **Cost:** with a weights-only export, two more builds and one step of 32 rows.
+- **Cost:** with a weights-only export, three more builds and four steps of 32 rows.

@@ -5,6 +5,6 @@
 - **Cause:** objects of the standard library were not entered, and the counter had no effect in the acceptance test.
 - **Fix:** `check` refuses the counter, as in [other libraries' objects](foreign-counter-with-late-effect.md).
 - **Failed attempt, undone:** such a namespace became part of the state. The independent test of that fix found that an unread value in it, such as the last loss, was then refused with shards, and that existing logs with one no longer replayed.
-- **Open:** a value that only the first step stores there is accepted if each step on the example batch would store the same. No export has it, so `forecast` computes it again: `test_forecast_has_the_trained_value_in_an_argparse_namespace_or_is_refused`.
+- **Fix, for a value that only the first step stores:** the acceptance test had equal inputs in each step, so a reloaded stage stored the same value again. If a step changes another library's object, the trial now runs a step on perturbed inputs with the stored values and with the built ones, and refuses a difference. A cache of constants stays accepted: `test_value_that_the_first_step_stores_in_a_foreign_object_is_refused`.
 - **Test:** `test_counter_in_an_argparse_namespace_is_refused` and `test_unread_value_in_an_argparse_namespace_trains_with_shards` in `tests/compute/test_training_loop_code.py`.
 - **Cost:** none.

@@ -10,6 +10,8 @@
 - **Tried and not kept:** refusing a count without an average in its module, if inputs divided by 1024 leave it unchanged. That found the rare count, but also halted a model in which every shard counts, and whose result is right. A halt only if shard 0 did not count needs that result in the pieces, which replay computes without the repetitions. Without them, a step counter under LayerDrop would halt too.
 - **Fix, for flags and counts of calls:** they need no halt. If a later shard changes a strict superset of the custom buffers that shard 0 changes, the step keeps that shard's custom buffers and attributes. Merging single buffers was rejected, since a flag can mark a filled cache. This changes the bits of such steps under `compute_version`.
 - **Fix, for counts of rows and sums of integers:** the forward passes are repeated with two and three copies of the rows, the second time from a distant value. A buffer to which each copy adds the same amount halts the job. Removing rows instead could hang a loss that needs two labels. Step 1 also tests a buffer that a snapshot has changed. The older test is not used there, since the increments of a converged average are rounding errors.
-- **Open:** a changed buffer is not tested after step 1, since every average would then repeat every step. An extremum of integers looks like a cache's length. Different flags of two shards have no superset.
+- **Fix, for counts that a snapshot or an earlier release has changed:** any step tests a buffer of integers that only rise, if one gains more than the shard has microbatches. An average or a count of calls does not. A buffer that adds such a constant in every step is tested in every step.
+- **Tried and not kept:** testing each buffer once in each process. With a buffer that one branch halves and another adds to, the running holder committed step 2, and a restarted one refused it. An executor is not told which sharded steps are committed.
+- **Open:** any other changed buffer is not tested after step 1, since every average would then repeat every step. An extremum of integers looks like a cache's length. Different flags of two shards have no superset.
 - **Test:** `test_accumulating_buffer_that_only_a_later_batch_changes_is_refused`, `test_count_of_rare_calls_has_all_shards`, `test_sum_that_is_independent_of_the_input_scale_is_refused`, `test_average_and_its_count_are_those_of_shard_0` and `test_search_for_accumulators_changes_no_bit` in `tests/compute/test_shards.py`.
 - **Cost:** that step runs the shard's passes four to seven times. Each shard that changes a custom buffer sends its state. A sharded stage with buffers, other than those of PyTorch's normalization layers, keeps a copy of a shard's payloads.

@@ -12,6 +12,7 @@
 - **Cost:** such an update builds each stage twice more, and runs up to six steps of four rows. State that starts from the changed option, and that only a rare branch updates, is refused too.
 - **Second fix:** resetting one attribute did not refill a cache whose condition reads a buffer or a call count, and buffers were not examined. The test now fills the cache from all built values under the new options, and puts that value into the continued state. A model that rejects four rows gets the whole example batch. A tensor that the second step writes, even with equal values, is no cache, so a running maximum is accepted: `test_cache_with_a_buffer_or_a_call_count_is_refused`, `test_update_of_the_start_of_a_running_maximum_is_accepted`.
 - **Open:** a maximum that is written only when it rises behaves as a cache on every batch that the test has, and is refused.
-- **Open:** a successor and a code update lack the old code. The new code with the old options would refuse the remedy, a renamed attribute. Comparing an export's attribute with a new one would refuse rarely updated state, also with unchanged options.
+- **Third fix, for an update of code and options:** the new code with the old options alone would refuse the remedy, a renamed attribute. So if that test finds a cache, the command exports the job's state and runs a step of the new code on it. The update is refused only if the cache then still equals the one that the old options fill. A renamed or refilled cache differs, and so does state that any batch has changed, so the remedy loses nothing: `test_update_of_the_code_and_of_a_cached_option_is_refused`. Such an update downloads the state, and is accepted with a warning if that fails.
+- **Open:** a successor lacks the old options, and an update lacks the old code. Comparing an export's attribute with a new one would refuse rarely updated state, also with unchanged options.
   No exact rule exists for a stored state: if a rare batch halves the table, a job with a gain of 2 and one such batch stores the same table as a job with a gain of 1. A successor with a gain of 2 must keep the first and refill the second.
 - **Test:** `test_update_refills_a_cache_that_depends_on_an_option` and `test_cache_gets_the_new_option` are expected to fail. The other tests of `tests/compute/test_stale_caches.py` have the state that a fix must keep.

@@ -1,0 +1,8 @@
+# `forecast` started at the slot of the last empty row
+
+- **Found by** the independent test of [the fix for longer intervals](forecast-skips-next-slot.md). No release had it.
+- **Showed as** a forecast that started a day or a month early after a clock change, or one poll early after a poll that was 1 s late.
+- **Cause:** the row's time was rounded down with a tolerance from the series' jitter, which is 0 if few polls deviate.
+- **Fix:** the tolerance is at least a sixth of the time since the previous row. So an hourly table that ends at 23:00 still keeps the next daily slot.
+- **Test:** `test_empty_row_that_is_slightly_early_has_its_slot` in `tests/forecasting/test_forecast_times.py`.
+- **Cost:** none.

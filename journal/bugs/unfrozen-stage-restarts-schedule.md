@@ -1,0 +1,8 @@
+# An unfrozen stage had another position in the schedule
+
+- **Found by** the independent test of the operator's tools.
+- **Showed as** different learning rates in two stages, after an update that unfroze one in a successor, or after skipped steps.
+- **Cause:** a stage without an optimizer did not count its updates, so it took the step's number.
+- **Fix:** with `compute_version`, every stage counts them. An image of an earlier release still gets the step's number.
+- **Test:** `test_unfrozen_stage_joins_the_schedule_of_the_others` in `tests/compute/test_schedule_continuity.py`.
+- **Cost:** the state digests of a stage without an optimizer change under `compute_version`, which no release has.
