@@ -10,6 +10,9 @@ LOWEST_PYTEST := .venv/lowest/bin/python -m pytest --quiet
 demo: .venv/.installed
 	$(BIN)/livestage demo
 
+# With another seed, each replay within a test process imports PyTorch again.
+test test-lowest: export PYTHONHASHSEED := 0
+
 # Tests that start clusters assert time limits, so they run after the others, with cores to spare.
 test: system-packages lint test-lowest
 	$(BIN)/pytest -m "not cluster" --numprocesses auto --dist worksteal
