@@ -248,8 +248,10 @@ def test_successor_of_a_legacy_export_gets_the_buffer_of_its_option(tmp_path):
 class FrozenBackbone(Configured):
     source_modules = (__name__, *Configured.source_modules)
 
-    def build_unsplit(self):
-        return nn.Sequential(Dense().requires_grad_(not self.options["is_frozen"]), Dense())
+    def build_stage(self, stage, stage_count):
+        """With `split_sequential`, a frozen stage would have an optimizer."""
+        layers = [("backbone", Dense().requires_grad_(not self.options["is_frozen"])), ("head", Dense())]
+        return nn.Sequential(collections.OrderedDict(layers[stage::stage_count]))
 
     def create_optimizer(self, module):
         return torch.optim.SGD([item for item in module.parameters() if item.requires_grad], lr=0.1)
@@ -271,6 +273,7 @@ def test_unfrozen_stage_joins_the_schedule_of_the_others(tmp_path, history):
         pipeline = start_successor(tmp_path, pipeline, model=FrozenBackbone)
         pipeline.step = 0
     run_steps(LATER_BATCHES, pipeline)
+    assert pipeline.executors[0].built.state.optimizer.optimizer is None
     update_pipeline(pipeline, 2, is_frozen=False)
     pipeline.run_step(FIRST_BATCHES[0])
     rates = [executor.built.state.optimizer.groups[0]["lr"] for executor in pipeline.executors]
