@@ -668,6 +668,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`status` advised starting a revoked coordinator](bugs/advice-for-revoked-coordinator.md)
 - [A moved coordinator's old keys stayed valid](bugs/moved-coordinator-keys.md)
 - [`history carry-over` stopped halfway against a leader of 5548648](bugs/carry-over-stops-at-earlier-leader.md)
+- [An unreadable block at the end of a segment was never repaired](bugs/bad-block-at-segment-end.md)
+- [`log copy` failed on a mount point](bugs/log-copy-into-mount-point.md)
+- [A returning etcd member stops a majority from old images (open)](bugs/etcd-member-returns-after-restore.md)
 - [A bad sector in a snapshot's header killed a coordinator](bugs/bad-sector-in-snapshot-header.md)
 - [A repeated batch was refused after an update of the batch schema](bugs/repeat-refused-after-schema-update.md)
 - [A trimmed step was reported as invalid input](bugs/trimmed-step-reported-as-invalid.md)

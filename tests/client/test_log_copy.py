@@ -83,6 +83,35 @@ def test_copy_that_is_slower_than_the_trims_fails_and_leaves_no_directory(tmp_pa
     assert sorted(path.name for path in tmp_path.iterdir()) == ["base", "log"]
 
 
+@pytest.mark.parametrize("trim_count", [0, 1])
+def test_copy_into_an_empty_directory_neither_replaces_it_nor_writes_to_its_parent(
+    tmp_path, create_client, trim_count
+):
+    """Neither is possible for a mount point."""
+    client, directory = create_client(trim_count), tmp_path / "volumes/copy"
+    (directory / "lost+found").mkdir(parents=True)
+    (directory / log_transfer.STAGING_DIRECTORY).mkdir()
+    (directory / log_transfer.STAGING_DIRECTORY / "000000000099.segment").write_bytes(b"of a killed copy")
+    inode = directory.stat().st_ino
+
+    def check_directories(*_):
+        assert list(directory.parent.iterdir()) == [directory] and not (directory / "manifest.json").exists()
+        with pytest.raises(InvalidInputError, match="in use"):
+            log_transfer.copy_log(client, directory, None)
+
+    log_transfer.copy_log(client, directory, check_directories)
+    assert directory.stat().st_ino == inode and not (directory / log_transfer.STAGING_DIRECTORY).exists()
+    (result,) = verify_sources([DirectoryLog(directory, lambda *_: None)], lambda *_: None)
+    assert (result.first_step, result.last_step, result.problem) == (client.first_step, STEP_COUNT, None)
+
+
+def test_failed_copy_leaves_an_empty_directory_empty(tmp_path, create_client):
+    (directory := tmp_path / "copy").mkdir()
+    with pytest.raises(UnavailableError, match="log_retention_steps"):
+        log_transfer.copy_log(create_client(4), directory, None)
+    assert list(directory.iterdir()) == []
+
+
 def test_manual_copies_the_log_between_the_export_and_the_trim():
     """A trim behind a later export deletes steps that were committed after the copy."""
     section = (Path(__file__).parents[2] / "docs/operations.md").read_text().partition("## The log\n")[2]

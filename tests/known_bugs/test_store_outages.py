@@ -113,3 +113,35 @@ def test_etcd_leader_loses_its_large_packets(tmp_path: Path) -> None:
         for index, proxy in enumerate(proxies):
             proxy.limits_output, proxy.limits_input = index == leader_index, index != leader_index
         assert store_large_value(cluster, (leader_index + 1) % len(proxies))
+
+
+def commit_values(cluster: LocalEtcd, index: int, count: int) -> None:
+    if not all(store_large_value(cluster, index) for _ in range(count)):
+        pytest.fail("etcd stores no value before the fault")
+
+
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="the returning member can win the election, and cannot commit"
+)
+def test_etcd_member_returns_to_a_majority_from_old_images(tmp_path: Path) -> None:
+    with LocalEtcd(tmp_path) as cluster:
+        directories = {index: cluster.members[index].directory for index in (1, 2)}
+        for restart_index in range(5):  # Each raises the raft term.
+            for index in range(3):
+                cluster.kill_member(index)
+            for directory in directories.values() if restart_index == 0 else ():
+                shutil.copytree(directory / "data/member", directory / "image")
+            for index in range(3):
+                cluster.start_member(index)
+            commit_values(cluster, 0, 1)
+        cluster.kill_member(0)
+        for index, directory in directories.items():
+            cluster.kill_member(index)
+            shutil.rmtree(directory / "data/member")
+            (directory / "image").rename(directory / "data/member")
+        for index in directories:
+            cluster.start_member(index)
+        commit_values(cluster, 1, 50)
+        cluster.start_member(0)
+        time.sleep(5)  # The election that the member causes.
+        assert store_large_value(cluster, 1)

@@ -214,3 +214,10 @@ def run_promtool(directory, tests, evaluation_interval="1m"):
     ):
         result = subprocess.run(["promtool", *arguments], capture_output=True, text=True)
         assert result.returncode == 0, result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("other_state", [{}, LAGGING])
+def test_advice_to_start_an_etcd_member_excepts_one_that_missed_a_restore(other_state):
+    members = {"c0": other_state, "c1": DOWN, "c2": other_state}
+    advice = assess_cluster(create_facts(members=members)).advice
+    assert "old images" in advice and "replace" in advice

@@ -49,7 +49,9 @@ def choose_history(
         summary = client.choose_history(coordinator)
     print(
         f"The job continues from {coordinator}'s step {summary.head}. `livestage status` says what is left "
-        "to do, and `livestage history carry-over` submits the other history's batches."
+        "to do, and `livestage history carry-over` submits the other history's batches.\n"
+        "Do not start an etcd member that was down while the others ran from old images: it can stop the "
+        "job. Replace it with `livestage change-coordinators --replace-etcd`."
     )
 
 

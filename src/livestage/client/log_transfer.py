@@ -20,7 +20,7 @@ from livestage.protocol.errors import CorruptDataError, InvalidInputError, Lives
 from livestage.protocol.job import JobManifest
 from livestage.protocol.manifest_file import CopyRecord, encode_manifest
 from livestage.protocol.text import format_names
-from livestage.storage.files import LocalFileSystem, open_private_file, write_file_atomically
+from livestage.storage.files import LocalFileSystem, lock_directory, open_private_file, write_file_atomically
 from livestage.storage.initial_snapshot import check_initial_snapshot, has_initial_snapshot_digest
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LogEntry, LogReader, LogWriter
 from livestage.storage.log_format import MANIFEST_FILE
@@ -33,6 +33,9 @@ POLL_INTERVAL_S = 0.2
 PEER_TIMEOUT_S = 2.0
 MAX_COPY_ATTEMPT_COUNT = 3
 UNCONFIRMED_SUFFIX = ".unconfirmed"
+STAGING_DIRECTORY = ".log-copy.tmp"
+_IGNORED_NAMES = {STAGING_DIRECTORY, "lost+found"}
+"""Left by a killed copy, and created with a volume's file system."""
 MIN_VERIFICATION_BYTES_PER_S = 20e6
 """Sets how long the client waits while a coordinator checks or copies a snapshot."""
 
@@ -40,7 +43,7 @@ MIN_VERIFICATION_BYTES_PER_S = 20e6
 def copy_log(
     client: ApiClient, output_directory: Path, on_progress: Callable[[int, int], None] | None
 ) -> int:
-    """Write every step of the log into a new directory, which appears once it is complete and checked.
+    """Write every step of the log into a new or empty directory, where it appears once it is checked.
 
     If a trim deletes steps that the copy has not read yet, it starts again at the log's new first step.
     """
@@ -65,7 +68,9 @@ def copy_log(
 
 
 def _check_output_directory(output_directory: Path) -> None:
-    if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
+    if output_directory.exists() and (
+        not output_directory.is_dir() or {path.name for path in output_directory.iterdir()} - _IGNORED_NAMES
+    ):
         raise InvalidInputError(f"output_directory = {str(output_directory)!r}: it exists and is not empty")
 
 
@@ -104,7 +109,8 @@ def _write_copy(
     def list_sources() -> Sequence[str | None]:
         return list_live_coordinators(client) if is_confirmed else [None]
 
-    with _create_directory_atomically(output_directory.resolve()) as directory:
+    stage_copy = _fill_empty_directory if output_directory.is_dir() else _create_directory_atomically
+    with stage_copy(output_directory.resolve()) as directory:
         file_system = LocalFileSystem(directory)
         writer = LogWriter(file_system, manifest, "")
         checksum: bytes | None = None
@@ -237,6 +243,25 @@ def _create_directory_atomically(path: Path) -> Iterator[Path]:
         LocalFileSystem(path.parent).sync_directory("")
     finally:
         shutil.rmtree(temporary_path, ignore_errors=True)
+
+
+@contextlib.contextmanager
+def _fill_empty_directory(path: Path) -> Iterator[Path]:
+    """No rename replaces a mount point. The manifest moves last, since it makes `path` a log."""
+    staging_path = path / STAGING_DIRECTORY
+    with lock_directory(path):
+        _check_output_directory(path)
+        shutil.rmtree(staging_path, ignore_errors=True)
+        try:
+            yield staging_path
+            file_system = LocalFileSystem(path)
+            other_names = set(file_system.list_directory(STAGING_DIRECTORY)) - {MANIFEST_FILE}
+            for names in (other_names, [MANIFEST_FILE]):
+                for name in names:
+                    file_system.rename(f"{STAGING_DIRECTORY}/{name}", name)
+                file_system.sync_directory("")
+        finally:
+            shutil.rmtree(staging_path, ignore_errors=True)
 
 
 def download_base_snapshot(client: ApiClient, path: Path, coordinator: str | None = None) -> int:

@@ -136,7 +136,10 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
     if members and healthy_count == 0:  # A healthy member has served a read, which takes a majority.
         down = [member.name for member in members if member.state is StoreMemberState.DOWN]
         cause = f"no answer from {format_names(down)}" if down else "its members do not reach each other"
-        advice = "Start the etcd members, or restore the network between them."
+        advice = (
+            "Start the etcd members, or restore the network between them. But stop and replace a member "
+            "that was down while the others ran from old images."
+        )
         if all(member.state is StoreMemberState.DIVERGED for member in members):
             cause = "the contents of its members differ"
             advice = "Empty all members, and create a new cluster. The coordinators rebuild its contents."
@@ -145,7 +148,10 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
         share = f"{healthy_count} of {len(members)} members are healthy"
         if member.state is StoreMemberState.DOWN:
             message = f"etcd member {member.name} is down ({member.problem}): {share}."
-            advice = "Start it before you stop another coordinator's host. If it lost its disk, replace it."
+            advice = (
+                "If it lost its disk, or the others were restored from old images, replace it. Otherwise "
+                "start it. Do so before you stop another coordinator's host."
+            )
             yield Condition(Kind.STORE_MEMBER_DOWN, WARNING, message, advice)
         elif member.state is StoreMemberState.LAGGING:
             message = f"etcd member {member.name} lags ({member.problem}): {share}."

@@ -20,7 +20,7 @@ TEMPORARY_SUFFIX = ".tmp"
 PROBE_FILE = "probe"
 DAMAGE_ERRNOS = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
 """A bad sector, and the `EFSCORRUPTED` and `EFSBADCRC` that ext4 and XFS return for damaged metadata."""
-_BLOCK_SIZE = 4096
+BLOCK_SIZE = 4096
 _LARGE_SIZE = 1 << 20
 _DIRECT_WRITE_SIZE = 4 << 20
 """A larger write fills the disk's queue, and delays every fsync."""
@@ -56,6 +56,38 @@ def read_small_file(file_system: FileSystem, path: str) -> memoryview:
         if error.errno not in DAMAGE_ERRNOS:
             raise
         raise CorruptDataError(f"{path}: {error.strerror}") from error
+
+
+def write_over_bad_sector(file_system: FileSystem, path: str, offset: int, parts: Sequence[Buffer]) -> None:
+    """Like `FileSystem.write`, but if it fails and its last block is unreadable, zero the rest of that block.
+
+    The kernel reads a block before it writes a part of it, even at the end of the file. No readable byte
+    changes outside `parts`. A write that starts inside an unreadable block still fails.
+    """
+    try:
+        file_system.write(path, offset, parts)
+    except OSError as error:
+        end_offset = offset + sum(map(len, parts))
+        padding = bytes(-end_offset % BLOCK_SIZE)
+        if (
+            error.errno not in DAMAGE_ERRNOS
+            or not padding
+            or not _is_unreadable(file_system, path, end_offset)
+        ):
+            raise
+        size = max(end_offset, file_system.get_size(path))
+        file_system.write(path, offset, [*parts, padding])
+        if size < end_offset + len(padding):
+            file_system.truncate(path, size)
+
+
+def _is_unreadable(file_system: FileSystem, path: str, offset: int) -> bool:
+    """Return whether the block that contains `offset` has a bad sector."""
+    try:
+        file_system.read(path, offset // BLOCK_SIZE * BLOCK_SIZE, BLOCK_SIZE)
+    except OSError as error:
+        return error.errno in DAMAGE_ERRNOS
+    return False
 
 
 def write_file_atomically(file_system: FileSystem, path: str, parts: Sequence[Buffer]) -> None:
@@ -171,7 +203,7 @@ class LocalFileSystem:
         views = [memoryview(part) for part in parts if len(part)]
         descriptor = os.open(self._root / path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
-            if sum(map(len, views)) >= _LARGE_SIZE and offset % _BLOCK_SIZE == 0:
+            if sum(map(len, views)) >= _LARGE_SIZE and offset % BLOCK_SIZE == 0:
                 offset = _write_direct(self._root / path, offset, views)
             while views:
                 written = os.pwritev(descriptor, views[:_MAX_VECTOR_LENGTH], offset)
@@ -223,7 +255,7 @@ def _read_direct(path: Path, offset: int, target: memoryview) -> int:
     """
     try:
         with open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as file:
-            return os.preadv(file.fileno(), [target[: len(target) // _BLOCK_SIZE * _BLOCK_SIZE]], offset)
+            return os.preadv(file.fileno(), [target[: len(target) // BLOCK_SIZE * BLOCK_SIZE]], offset)
     except OSError as error:
         if error.errno != errno.EINVAL:
             raise
@@ -233,7 +265,7 @@ def _read_direct(path: Path, offset: int, target: memoryview) -> int:
 def _write_without_copy(direct_descriptor: int, offset: int, views: list[memoryview]) -> int:
     """Write and remove the first view's whole blocks if its address is aligned. Return the new offset."""
     try:
-        while views and (size := min(_DIRECT_WRITE_SIZE, len(views[0]) // _BLOCK_SIZE * _BLOCK_SIZE)):
+        while views and (size := min(_DIRECT_WRITE_SIZE, len(views[0]) // BLOCK_SIZE * BLOCK_SIZE)):
             written = os.pwrite(direct_descriptor, views[0][:size], offset)
             offset += written
             _discard_prefix(views, written)
@@ -260,7 +292,7 @@ def _write_direct(path: Path, offset: int, views: list[memoryview]) -> int:
         if not hasattr(_thread_state, "aligned"):
             _thread_state.aligned = allocate_buffer(_DIRECT_WRITE_SIZE)
         aligned = _thread_state.aligned
-        while size := min(_DIRECT_WRITE_SIZE, sum(map(len, views)) // _BLOCK_SIZE * _BLOCK_SIZE):
+        while size := min(_DIRECT_WRITE_SIZE, sum(map(len, views)) // BLOCK_SIZE * BLOCK_SIZE):
             filled = 0
             for view in views:
                 piece = view[: size - filled]

@@ -7,6 +7,7 @@ import contextlib
 
 from livestage.protocol.environment import FileSystem
 from livestage.storage import log_format
+from livestage.storage.files import write_over_bad_sector
 from livestage.storage.log_format import HEADER_SIZE, LogDamageError, LogEntry
 from livestage.storage.log_segments import LogSegments
 from livestage.storage.log_writer import LogWriter
@@ -32,7 +33,8 @@ class LogMirror:
             with contextlib.suppress(LogDamageError, OSError):
                 if bytes(self._segments.read_bytes(step, offset, len(data))) == data:
                     continue
-            self._file_system.write(log_format.get_segment_path(MIRROR_DIRECTORY, step), offset, [data])
+            path = log_format.get_segment_path(MIRROR_DIRECTORY, step)
+            write_over_bad_sector(self._file_system, path, offset, [data])
 
     def read_lost_entries(self, log: LogWriter, first_step: int, last_step: int) -> list[LogEntry]:
         """Return consecutive entries from `first_step` on that `log` cannot read, all of one segment.

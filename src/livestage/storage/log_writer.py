@@ -12,7 +12,7 @@ from livestage.protocol.errors import CorruptDataError, InvalidInputError, Lives
 from livestage.protocol.job import JobManifest
 from livestage.protocol.manifest_file import encode_manifest
 from livestage.storage import log_format
-from livestage.storage.files import DAMAGE_ERRNOS, write_file_atomically
+from livestage.storage.files import BLOCK_SIZE, DAMAGE_ERRNOS, write_file_atomically, write_over_bad_sector
 from livestage.storage.log_format import LogDamageError, LogEntry
 from livestage.storage.log_segments import LogSegments
 from livestage.storage.snapshots import MAX_HEADER_BYTES
@@ -264,9 +264,20 @@ class LogWriter:
             step = group[0].record.step
             path = log_format.get_segment_path(self._directory, step)
             offset = self.segments.find_offset(step)
-            self._file_system.write(
-                path, offset, [part for e in group for part in log_format.encode_entry(e)]
-            )
+            parts = [part for entry in group for part in log_format.encode_entry(entry)]
+            try:
+                write_over_bad_sector(self._file_system, path, offset, parts)
+            except OSError as error:
+                if error.errno in DAMAGE_ERRNOS:
+                    self._check_first_block(step, offset)
+                raise
             self._file_system.sync_file(path)
             if offset == 0:
                 self._file_system.sync_directory(self._directory)
+
+    def _check_first_block(self, step: int, offset: int) -> None:
+        """If `step` starts inside an unreadable block, raise `LogDamageError` for the first entry in it."""
+        if length := offset % BLOCK_SIZE:
+            while self.segments.find_offset(step) > offset - length:
+                step -= 1
+            self.segments.read_bytes(step, offset - length, length)

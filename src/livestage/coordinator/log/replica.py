@@ -82,6 +82,8 @@ class LogReplica:
         log, self._known_head = self._log, known_head
         self._pending.discard_batches(max(log.last_step, archived_step - ARCHIVED_BATCH_SLACK))
         log.damaged_steps = {step for step in log.damaged_steps if step >= log.first_step}
+        if self.write_problem is not None and log.damaged_steps and self._context.peer_names:
+            self._start_download()  # An append fails until the entries in its first block are repaired.
         self.append_ready_entries()
         self._spool.handle_tick(archived_step)
         if self._context.peer_names:
@@ -197,7 +199,10 @@ class LogReplica:
             record = self._log.records.get(step)
             if record is None or self._pending.get_payload(step, record.batch.batch_digest) is None:
                 self._restore_from_mirror(step, self._skip_damaged_entry)
-        elif self._log.damaged_steps:
+                return
+            if self.write_problem is None:
+                return
+        if self._log.damaged_steps:
             step = self._environment.random.choice(sorted(self._log.damaged_steps))
             self._restore_from_mirror(step, self._repair_header)
 

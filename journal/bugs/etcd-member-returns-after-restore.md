@@ -1,0 +1,14 @@
+# A returning etcd member stops a majority from old images (open)
+
+- **Found by:** the independent test of the fleet's fixes.
+- **Showed as:** two coordinators and their etcd members were restored from old images, and continued after `history choose`. When the third
+  member started with its own disk, as `status` advised, nothing was acknowledged until it was stopped again. No loss was seen.
+- **Cause:** raft assumes that no majority forgets its log. The returning member has a higher term, so its answer to a heartbeat deposes the leader,
+  in spite of `pre-vote`. Its last entry has a higher term too, so the others vote for it. It then sends entries below their commit index, which
+  `handleAppendEntries` answers without appending, so nothing commits. In two of three runs with etcd 3.4.23 alone, both restored members named it
+  as their leader, and their commit index stayed at 61. In the third, a restored member won the election.
+- **Changed:** `status`, `history choose` and the manual say to replace that member instead of starting it. On real processes, `--replace-etcd` then gave
+  a healthy job, both after a choice and after the return of the newer coordinator.
+- **Not tried:** removing the member during `history choose`. It would not cover the return without a choice, and the coordinators do not
+  control etcd's processes. Once the member leads, its removal cannot commit.
+- **Test:** `test_etcd_member_returns_to_a_majority_from_old_images`, expected to fail. It is not strict, since the election is a race.

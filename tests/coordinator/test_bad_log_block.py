@@ -1,0 +1,35 @@
+"""A coordinator repairs an unreadable last block of its newest segment, and appends again."""
+
+import pytest
+
+from livestage.storage.log import LogReader
+from livestage.storage.log_format import get_segment_path
+from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
+from tests.storage.bad_block import BadBlock
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_unreadable_last_block_is_repaired(coordinator_count: int, is_restarted: bool) -> None:
+    settings = Settings(server_count=9, coordinator_count=coordinator_count, steps_per_segment=256)
+    with create_simulation(1, settings) as simulation:
+        simulation.warm_up()
+        wait_for_setup(simulation, lambda: simulation.history.head > 11, "several blocks")
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        cluster, head = simulation.cluster, simulation.history.head
+        node, path = cluster.coordinators[0], get_segment_path("log", head)
+        block = BadBlock(node.disk, path, node.disk.get_size(path) - 1)
+        if is_restarted:
+            cluster.kill_node(node)
+            cluster.start_node(node)
+            simulation.scheduler.run_for(5)
+        resume_feed(simulation)
+        wait_for_setup(simulation, lambda: len(simulation.history.batches) > head, "a further batch")
+        simulation.producers[0].is_stopped = True  # A longer lag would start a download.
+        assert simulation.scheduler.run_until(
+            lambda: block.is_repaired and node.process.machine.node.log.last_step > head, RESUME_LIMIT_S
+        )
+        assert len(list(LogReader(node.disk).iterate_entries())) > head

@@ -1,0 +1,63 @@
+"""A repair replaces an unreadable block that it covers only in part, and changes no readable byte."""
+
+import errno
+from unittest.mock import Mock
+
+import pytest
+
+from livestage.storage.files import BLOCK_SIZE, LocalFileSystem, write_over_bad_sector
+from livestage.storage.log import LogDamageError, LogWriter
+from livestage.storage.log_format import get_segment_path
+from livestage.storage.log_mirror import MIRROR_DIRECTORY, LogMirror
+from tests.storage.bad_block import BadBlock
+from tests.storage.test_log import MANIFEST, create_entries
+
+ENTRIES = create_entries(50)
+SEGMENT = get_segment_path("log", 1)
+
+
+def create_log(directory):
+    writer = LogWriter(file_system := LocalFileSystem(directory), MANIFEST)
+    writer.append_entries(ENTRIES)
+    return file_system, writer, (directory / SEGMENT).read_bytes()
+
+
+@pytest.mark.parametrize("offset", [BLOCK_SIZE, -1], ids=["middle", "end"])
+@pytest.mark.parametrize("entry_count", [1, len(ENTRIES)])
+def test_unreadable_block_is_rewritten_after_a_start(tmp_path, offset, entry_count):
+    file_system, _, expected = create_log(tmp_path)
+    block = BadBlock(file_system, SEGMENT, offset % len(expected))
+    writer = LogWriter(file_system, MANIFEST)
+    assert writer.last_step < len(ENTRIES)
+    while writer.last_step < len(ENTRIES):
+        writer.append_entries(ENTRIES[writer.last_step : writer.last_step + entry_count])
+        data, end = (tmp_path / SEGMENT).read_bytes(), block.start + BLOCK_SIZE
+        assert (data[: block.start], data[end:]) == (expected[: block.start], expected[end:])
+    assert block.is_repaired and (tmp_path / SEGMENT).read_bytes() == expected
+
+
+def test_append_inside_an_unreadable_block_names_the_entry_to_repair(tmp_path):
+    file_system, writer, expected = create_log(tmp_path)
+    block, entries = BadBlock(file_system, SEGMENT, len(expected) - 1), create_entries(len(ENTRIES) + 1)
+    with pytest.raises(LogDamageError) as info:
+        writer.append_entries(entries)
+    assert (tmp_path / SEGMENT).read_bytes() == expected
+    writer.repair_entries(entries[info.value.step - 1 :])
+    assert block.is_repaired and (tmp_path / SEGMENT).read_bytes() == expected
+    writer.append_entries(entries)
+
+
+def test_unreadable_block_of_the_mirror_is_rewritten(tmp_path):
+    file_system, writer, expected = create_log(tmp_path)
+    (mirror := LogMirror(file_system)).store_entries(writer, ENTRIES)
+    block = BadBlock(file_system, path := get_segment_path(MIRROR_DIRECTORY, 1), BLOCK_SIZE)
+    mirror.store_entries(writer, ENTRIES)
+    assert block.is_repaired and (tmp_path / path).read_bytes() == expected
+
+
+def test_failed_write_to_a_readable_block_is_not_padded(tmp_path):
+    (tmp_path / "file").write_bytes(b"intact")
+    file_system = LocalFileSystem(tmp_path)
+    file_system.write = Mock(side_effect=[OSError(errno.EIO, "Input/output error"), None])
+    with pytest.raises(OSError, match="Input/output"):
+        write_over_bad_sector(file_system, "file", 0, [b"in"])
