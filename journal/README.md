@@ -647,6 +647,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`forecast --job` refused a buffer that starts as `None`](bugs/forecast-refuses-assigned-buffer.md)
 - [`forecast --job` computed a trained buffer again](bugs/forecast-recomputes-trained-buffer.md)
 - [`YYYYWW` times continued to week 60](bugs/forecast-week-numbers.md)
+- [An elapsed time changed its unit at 10^11](bugs/elapsed-time-changes-unit.md)
+- [Dates with six digits were read as an index](bugs/six-digit-dates-read-as-index.md)
 - [A UTC offset in minutes was read as hours and minutes](bugs/offset-in-minutes.md)
 - [An error advised `--id-column` for a column of clock times](bugs/id-advice-for-clock-column.md)
 - [A part in a shared `olddir` fits two writers (not changed)](bugs/shared-olddir-part-is-ambiguous.md)

@@ -29,6 +29,7 @@ from livestage.forecasting.hidden_ids import ColumnSample
 from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, Series, TimeScale, build_series
 from livestage.forecasting.series_columns import Role
 from livestage.forecasting.time_scales import (
+    PLAUSIBLE_TIME_RANGE,
     TimeTable,
     compute_gap_tolerance,
     count_elapsed_slots,
@@ -36,6 +37,7 @@ from livestage.forecasting.time_scales import (
     infer_time_scale,
     mark_placeholder_times,
 )
+from livestage.forecasting.time_units import MAX_UNIX_TIME, convert_unix_times, find_index_factor
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 from livestage.protocol.errors import InvalidInputError
 
@@ -135,17 +137,19 @@ class SeriesStore:
         order = np.fromiter(itertools.chain.from_iterable(groups.values()), np.intp)
         bounds = [0, *itertools.accumulate(map(len, groups.values()))]
         columns = [
-            (name, *_pack_column(times[order], values[order], bounds))
+            (name, values, *_pack_column(times[order], values[order], bounds))
             for name, values in zip(names, matrix, strict=True)
         ]
         has_other_ids = bool((self._id_kinds | self._base._id_kinds) - {_get_id_kind(id_columns)})
         if len(self.file_labels) < 2:
             self.file_labels.add(file_label)
         label_data = array.array("d", [file_label]).tobytes()
+        is_recent = (times >= PLAUSIBLE_TIME_RANGE[0]) & (times < PLAUSIBLE_TIME_RANGE[1])
+        has_large_index = bool(((times >= MIN_UNIX_TIME) & ~is_recent).any())
         for group_index, cells in enumerate(groups):
             identifier = self._qualify_id(cells, id_columns, rows) if has_other_ids else cells
-            group = self.groups.get(identifier, {})
-            for name, time_data, value_data, offsets in columns:
+            group, base_group = self.groups.get(identifier, {}), self._base.groups.get(identifier, {})
+            for name, values, time_data, value_data, offsets in columns:
                 start, stop = offsets[group_index], offsets[group_index + 1]
                 if start < stop:
                     key = (*identifier, name)
@@ -154,7 +158,16 @@ class SeriesStore:
                         _set_unit(key, item, unit or "", rows.source_name)
                     item.has_dates = has_dates
                     item.file_labels.frombytes(label_data * ((stop - start) // item.times.itemsize))
-                    self._extend_series(key, item, time_data[start:stop], value_data[start:stop])
+                    new_times = time_data[start:stop]
+                    stored = item.times or base_group.get(name, item).times
+                    if not has_dates and (
+                        has_large_index or (stored and stored[-1] >= PLAUSIBLE_TIME_RANGE[1])
+                    ):
+                        indices = np.array(groups[cells])
+                        numbers = rows.columns[time_column][indices[~np.isnan(values[indices])]]
+                        if _restore_index(item, np.array(stored[-CONTEXT_ROW_COUNT:]), numbers):
+                            new_times = numbers.tobytes()
+                    self._extend_series(key, item, new_times, value_data[start:stop])
 
     def record_gaps(self, parts: Iterable[Rows]) -> None:
         """Set `last_gap_times` from the added `parts`. Rows after all series' last value are ignored."""
@@ -167,7 +180,7 @@ class SeriesStore:
                 )
         for rows in (rows for rows in parts if not rows.list_names(Role.TIME_INDEX)):
             (time_column,) = rows.list_names(Role.TIME)
-            times = _convert_times(rows.columns[time_column])
+            times = _convert_times(numbers := rows.columns[time_column])
             is_valid = times <= end_times.get(time_column, -math.inf)
             for name in rows.list_names(Role.ID):
                 is_valid &= rows.columns[name] != ""
@@ -177,7 +190,12 @@ class SeriesStore:
                     continue
                 for cells, indices in self._group_rows(rows, id_columns, is_gap).items():
                     if item := self.groups.get(self._qualify_id(cells, id_columns, rows), {}).get(name):
-                        gap_times = np.unique([*item.last_gap_times, *np.unique(times[indices])[-2:]])
+                        is_index = not item.has_dates and np.max(item.times) >= MAX_UNIX_TIME
+                        new_times = (numbers if is_index and numbers.dtype.kind != "M" else times)[indices]
+                        new_times = np.unique(new_times[new_times <= end_times.get(time_column, -math.inf)])
+                        if not len(new_times):
+                            continue
+                        gap_times = np.unique([*item.last_gap_times, *new_times[-2:]])
                         item.last_gap_times, item.series = tuple(gap_times[-2:].tolist()), None
 
     def _qualify_id(self, cells: SeriesKey, id_columns: list[str], rows: Rows) -> SeriesKey:
@@ -288,7 +306,7 @@ class SeriesStore:
             if has_trailing_gap := gap_time > times.max():
                 times = np.append(times, gap_time)
             if table is None or table.scale is None:
-                times, scale = infer_time_scale(name, times, observations.has_dates)
+                times, scale = infer_time_scale(name, times, observations.has_dates, self._options.date_order)
             elif is_counter:  # It also rises during the table's gaps.
                 times, scale = table.convert_indices(times), TimeScale(1.0, 0.0)
             else:
@@ -440,8 +458,16 @@ def _convert_times(times: NDArray[Any]) -> FloatArray:
     """Return Unix times in seconds. Small numbers, which are an index or spreadsheet days, are unchanged."""
     if times.dtype.kind == "M":
         return np.where(np.isnat(times), np.nan, times.astype(np.int64) / 1e6)
-    exponents = sum(times >= MIN_UNIX_TIME * 1000**power for power in (1, 2, 3))
-    return np.asarray(times / 1000.0**exponents)
+    return convert_unix_times(times)
+
+
+def _restore_index(item: Observations, stored: FloatArray, numbers: FloatArray) -> bool:
+    """If `numbers` continue an index, undo the conversion of the times of `item`, and return true."""
+    if (factor := find_index_factor(stored, numbers)) is None:
+        return False
+    if factor != 1:
+        item.times = array.array("d", np.rint(np.array(item.times) * factor).tobytes())
+    return True
 
 
 def _convert_labels(cells: NDArray[Any]) -> FloatArray:

@@ -1,23 +1,32 @@
 """Relates the values of a time column to Unix times: by their range, by the calendar, or by a time table."""
 
 import calendar
+import re
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
+from livestage.feed.csv_reader.options import DateOrder
+from livestage.forecasting.date_numbers import convert_date_numbers
 from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, TimeAxis, TimeScale
+from livestage.forecasting.time_units import MAX_UNIX_TIME
 
 SPREADSHEET_DAY_RANGE = (20_000, 80_000)
 SPREADSHEET_DAY_OF_1970 = 25_569
+MAX_SPREADSHEET_STEP_DAYS = 45
 SECONDS_PER_DAY = 86_400
 SECONDS_PER_WEEK = 7 * SECONDS_PER_DAY
 SECONDS_PER_MONTH = 2_629_746
 MAX_MONTH_DEVIATION_S = 4 * SECONDS_PER_DAY
 PLAUSIBLE_TIME_RANGE = (631_152_000, 4_070_908_800)
 """1990 to 2098. Beside such times, one before `MIN_UNIX_TIME` or after the range is a placeholder."""
+LAST_UNIX_TIME = 253_402_300_799
+"""The end of 9999-12-31. As a number, it is taken for milliseconds, and so for a time in 1978."""
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+
+_UNIT_SUFFIX = re.compile(r"(_[mun]?s|sec|seconds)$")
 
 
 class TimeTable:
@@ -51,19 +60,25 @@ class TimeTable:
 def mark_placeholder_times(times: FloatArray) -> NDArray[np.bool_]:
     """Mark times such as 0, 1900-01-01 and 9999-12-31 in a series that otherwise has recent dates."""
     is_outside = (times < PLAUSIBLE_TIME_RANGE[0]) | (times >= PLAUSIBLE_TIME_RANGE[1])
-    is_historical = ((times >= MIN_UNIX_TIME) & (times < PLAUSIBLE_TIME_RANGE[0])).any()
+    is_last_date = np.abs(1000 * times - LAST_UNIX_TIME) < 2 * SECONDS_PER_DAY
+    is_historical = ((times >= MIN_UNIX_TIME) & (times < PLAUSIBLE_TIME_RANGE[0]) & ~is_last_date).any()
     return is_outside & bool(is_outside.mean() < 0.5 and not is_historical)
 
 
 def infer_time_scale(
-    time_column: str, times: FloatArray, are_dates: bool
+    time_column: str, times: FloatArray, are_dates: bool, date_order: DateOrder | None = None
 ) -> tuple[FloatArray, TimeScale | None]:
     """Return `times` in a unit in which they are evenly spaced, and its scale, or `None` for an index."""
-    first, last = times.min(), times.max()
+    first, last, are_weeks = times.min(), times.max(), _are_week_numbers(times)
     if first > 190_000 and last < 210_000 and np.isin(times % 100, range(1, 13)).all():  # YYYYMM
         months = (12 * (times // 100 - 1970) + times % 100 - 1).astype(np.int64)
         times, are_dates = months.astype("datetime64[M]").astype("datetime64[s]").astype(np.float64), True
-    elif _are_week_numbers(times):
+    elif (
+        not are_dates
+        and (days := convert_date_numbers(time_column, times, date_order, are_weeks)) is not None
+    ):
+        times, are_dates = days * SECONDS_PER_DAY, True
+    elif are_weeks:
         times, are_dates = _convert_week_numbers(times), True
     if (scale := _infer_linear_scale(time_column, times, are_dates)) is None:
         return times, None
@@ -72,13 +87,21 @@ def infer_time_scale(
 
 def _infer_linear_scale(time_column: str, times: FloatArray, are_dates: bool) -> TimeScale | None:
     first, last = times.min(), times.max()
-    if are_dates or first >= MIN_UNIX_TIME:
+    if are_dates or MIN_UNIX_TIME <= first <= last < MAX_UNIX_TIME:
         return TimeScale(1.0, 0.0)
     if SPREADSHEET_DAY_RANGE[0] < first <= last < SPREADSHEET_DAY_RANGE[1] and (
-        "date" in time_column or (times % 1 != 0).any()
+        "date" in time_column or _are_fractional_days(time_column, times)
     ):
         return TimeScale(SECONDS_PER_DAY, -SPREADSHEET_DAY_OF_1970 * SECONDS_PER_DAY)
     return None
+
+
+def _are_fractional_days(time_column: str, times: FloatArray) -> bool:
+    """Seconds since midnight have the same range. A unit in the name or a long interval shows them."""
+    if not (times % 1).any() or _UNIT_SUFFIX.search(time_column):
+        return False
+    steps = np.diff(np.unique(times))
+    return not (len(steps) and np.median(steps) > MAX_SPREADSHEET_STEP_DAYS)
 
 
 def compute_gap_tolerance(
