@@ -15,6 +15,7 @@ from livestage.client import AccessDeniedError, Client, ConflictError, WaitTimeo
 from livestage.protocol.batches import MAX_BATCH_BYTES
 from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.inheritance import Inheritance, create_inherited_batch
 from livestage.protocol.nodes import CoordinatorConfig, WorkerConfig
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
@@ -191,3 +192,12 @@ def test_second_process_on_a_data_directory_is_refused(cluster):
     result = run_command("coordinator", "--config", cluster.get_config_path("coordinator-0"), exit_code=1)
     assert str(cluster.get_data_directory("coordinator-0")) in result.stderr
     commit_batches(cluster.client, 1)
+
+
+def test_invalid_batch_with_an_inherited_sequence_number_is_refused(tmp_path):
+    with LocalCluster(tmp_path, create_job(), 2) as cluster:
+        client = cluster.client
+        client.inherit_producers(Inheritance(("old",), (create_inherited_batch("heir", 5),)))
+        assert client.submit_batch(create_batch(2), "heir", 2) == 0
+        with pytest.raises(InvalidInputError, match="safetensors"):
+            client.submit_batch(b"garbage", "heir", 2)

@@ -323,7 +323,8 @@ class ClusterRoutes:
         )
         if query.sequence <= last_sequence:  # A repeat stores nothing, and its row count is not used.
             with contextlib.suppress(SequenceConflictError):
-                return await self._store_batch(query, payload, row_count=1)
+                # Step 0 is the answer for an inherited number, whose digest can be unknown.
+                return await self._store_batch(query, payload, row_count=1) or None
         return None
 
     async def _read_commits(
