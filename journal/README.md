@@ -671,6 +671,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A moved coordinator's old keys stayed valid](bugs/moved-coordinator-keys.md)
 - [`history carry-over` stopped halfway against a leader of 5548648](bugs/carry-over-stops-at-earlier-leader.md)
 - [An unreadable block at the end of a segment was never repaired](bugs/bad-block-at-segment-end.md)
+- [`log resubmit` could not pass a batch that the successor's schema rejects](bugs/resubmit-stops-at-other-schema.md)
 - [`log copy` failed on a mount point](bugs/log-copy-into-mount-point.md)
 - [A returning etcd member stops a majority from old images (open)](bugs/etcd-member-returns-after-restore.md)
 - [A bad sector in a snapshot's header killed a coordinator](bugs/bad-sector-in-snapshot-header.md)

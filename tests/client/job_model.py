@@ -228,6 +228,9 @@ class JobModel:
     def get_manifest(self):
         return self.manifest
 
+    def get_current_manifest(self):
+        return self.manifest
+
     def get_status(self):
         self.commit_queue()
         coordinators = [

@@ -24,11 +24,12 @@ SEED_COUNT = 150
 
 @pytest.fixture(autouse=True)
 def use_fast_files(monkeypatch):
-    """A snapshot is represented by its step."""
+    """A snapshot is represented by its step, and a batch by any bytes."""
     monkeypatch.setattr(log_format, "STEPS_PER_SEGMENT", 4)
     monkeypatch.setattr(LocalFileSystem, "sync_file", lambda *_: None)
     monkeypatch.setattr(LocalFileSystem, "sync_directory", lambda *_: None)
     monkeypatch.setattr(resubmission, "verify_snapshot", lambda step: SnapshotSummary(step, [STATE_DIGEST]))
+    monkeypatch.setattr(resubmission, "validate_batch", lambda payload, schema: 1)
 
 
 def add_batches(job, numbers, producer="a", should_commit=True):
@@ -175,6 +176,26 @@ def test_accepted_loss_passes_on_the_batches_around_a_damaged_one(tmp_path):
         resubmit_batches(new, [directory], 0)
     assert len(resubmit_batches(new, [directory], 0, is_loss_accepted=True).losses) == 1
     assert list_numbers(new) == [1, 3] and new.get_last_sequence("a") == 3
+
+
+@pytest.mark.parametrize("invalid_number", [1, 2, 3])
+def test_batch_that_the_successors_schema_rejects_is_omitted_only_as_an_accepted_loss(
+    tmp_path, monkeypatch, invalid_number
+):
+    def validate_batch(payload, schema):
+        if int(bytes(payload)) == invalid_number:
+            raise InvalidInputError("batch: tensor names differ")
+
+    monkeypatch.setattr(resubmission, "validate_batch", validate_batch)
+    old, new = add_batches(JobModel("old"), range(1, 4), should_commit=False), JobModel("new")
+    directories = [old.write_directory(tmp_path / "old")]
+    with pytest.raises(InvalidInputError, match=f"step {invalid_number} .*tensor names.*--accept-loss"):
+        resubmit_batches(new, directories, 0)
+    assert (new.producers, new.predecessor_job_ids) == ({}, ())
+    for _ in range(2):
+        plan = resubmit_batches(new, directories, 0, is_loss_accepted=True)
+        assert (len(plan.losses), len(plan.list_submitted_records())) == (1, 2)
+    assert list_numbers(new) == sorted({1, 2, 3} - {invalid_number}) and new.get_last_sequence("a") == 3
 
 
 @pytest.mark.parametrize("has_copy", [True, False])

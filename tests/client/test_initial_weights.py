@@ -40,6 +40,7 @@ def test_resized_weights_need_no_tensor_of_the_old_shape(
     safetensors.numpy.save_file(tensors, weights)
     monkeypatch.setattr(resubmission, "download_initial_snapshot", lambda _, path: shutil.copy(weights, path))
     monkeypatch.setattr(resubmission, "_verify_job_snapshot", lambda _, path: verify_snapshot(path))
+    monkeypatch.setattr(resubmission, "validate_batch", lambda payload, schema: 1)
     config = msgspec.structs.replace(successor.manifest.config, initial_snapshot=str(weights))
     successor.manifest = msgspec.structs.replace(
         successor.manifest, config=config, initial_snapshot_step=export_step

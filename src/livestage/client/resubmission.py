@@ -22,6 +22,7 @@ from livestage.client.batch_selection import (
 from livestage.client.client import Client
 from livestage.client.log_transfer import download_initial_snapshot
 from livestage.client.stopped_job import StoppedJob
+from livestage.protocol.batches import validate_batch
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.inheritance import (
     MAX_INHERITED_BATCHES,
@@ -79,6 +80,7 @@ def submit_batches(client: Client, plan: Resubmission, on_progress: Callable[[in
     job_ids = (job.manifest.job_id, *(job.state.predecessor_job_ids if job.state else ()))
     job_ids = job_ids[:MAX_PREDECESSOR_COUNT]
     first_sequences = _find_first_sequences(client, plan, client.get_predecessor_job_ids() == job_ids)
+    _drop_invalid_batches(client, plan, first_sequences)
     _check_omitted_batches(client, plan)
     # A feed starts once the job has predecessors, and then compares these numbers with its own.
     sequences = iter(_list_predecessor_sequences(plan).items())
@@ -87,6 +89,32 @@ def submit_batches(client: Client, plan: Resubmission, on_progress: Callable[[in
     client.inherit_producers(Inheritance(job_ids))
     batches = [b for b in plan.batches if b.record.sequence >= first_sequences[b.record.producer]]
     submit_planned_batches(client, job, batches, on_progress)
+
+
+def _drop_invalid_batches(client: Client, plan: Resubmission, first_sequences: dict[str, int]) -> None:
+    """Raise if the successor's schema rejects a batch that it lacks, unless `plan.is_loss_accepted`."""
+    schema, problems = client.get_current_manifest().batch_schema, dict[int, tuple[BatchRecord, str]]()
+    last_sequences = {producer: client.get_last_sequence(producer) for producer in first_sequences}
+    inherited_steps = set(list_inherited_steps(client, plan.list_submitted_records()))
+    for index, (record, is_submitted) in enumerate(plan.batches):
+        is_absent = record.sequence > last_sequences[record.producer] or record.step in inherited_steps
+        if is_submitted and is_absent:
+            try:
+                validate_batch(memoryview(plan.job.read_batch(record)), schema)
+            except InvalidInputError as error:
+                problems[index] = record, str(error)
+    if not problems:
+        return
+    steps = describe_steps([record.step for record, _ in problems.values()])
+    problem = f"this job's schema rejects the batches of the old job's {steps} ({problems[min(problems)][1]})"
+    if not plan.is_loss_accepted:
+        raise InvalidInputError(
+            f"{problem}. Let the old job train on them and start a successor from a later export, or pass "
+            "--accept-loss to omit them"
+        )
+    plan.losses.append(problem)
+    for index, (record, _) in problems.items():
+        plan.batches[index] = PlannedBatch(record, False)
 
 
 def _check_omitted_batches(client: Client, plan: Resubmission) -> None:
