@@ -73,6 +73,8 @@ def _build_with_meta_parameters(
             if is_omitted(index := next(counter)):
                 replacements[parameter] = nn.Parameter(create_meta_tensor(parameter), parameter.requires_grad)
                 indices[replacements[parameter]] = index
+                if has_build_fixes:  # `from_pretrained` marks a loaded parameter, and draws for all others.
+                    vars(replacements[parameter]).update(vars(parameter))
         elif parameter.is_meta and not draws.omitted_storages.get(parameter.untyped_storage(), True):
             del draws.omitted_storages[parameter.untyped_storage()]  # `skip_init` draws nothing.
         return replacements.get(parameter)  # type: ignore[no-untyped-call]

@@ -17,7 +17,7 @@ import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextvars import ContextVar
 from inspect import isfunction
-from types import CodeType, FrameType, ModuleType
+from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
 import msgspec
@@ -31,6 +31,7 @@ from torch.utils.hooks import RemovableHandle
 
 from livestage.compute.guards.generators import seed_python_generators
 from livestage.compute.partition.absent import METADATA_FUNCTIONS, AbsentTensor, AbsentValueError
+from livestage.compute.partition.argument_writes import ArgumentWrites, apply_writes, list_members
 from livestage.compute.partition.partial_gradients import (
     Edge,
     find_dependencies,
@@ -39,7 +40,7 @@ from livestage.compute.partition.partial_gradients import (
     register_observing_hook,
 )
 from livestage.compute.partition.results import ResultTable, TensorRecord
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import InvalidInputError, InvariantError, LivestageError
 
 _GET_GRAD_FN = vars(torch._C.TensorBase)["grad_fn"].__get__
 _DEFERRED_WRITE = ["deferred"]
@@ -49,6 +50,7 @@ _DEFERRED_WRITE = ["deferred"]
 class _CallRecord(Struct, array_like=True):
     name: str
     result: Any
+    """An encoded value, `["raised", exception]`, or `["written", value, writes to the arguments]`."""
     written_tensor: Any = None
     """The first argument, if it has been written and no call returned it, as with `torch.from_numpy`."""
 
@@ -78,6 +80,12 @@ class RunRules(NamedTuple):
     is_logged: Callable[[CodeType, str], bool] = lambda code, name: False
     """`LoggedValues.contains_closure_variable`."""
     observes_node_hooks: bool = False
+    is_planning: bool = False
+
+    @property
+    def records_effects(self) -> bool:
+        """Whether a call's exception and its writes to arrays reach the later stages."""
+        return self.has_compute_fixes or self.is_validation or self.is_planning
 
 
 run_rules: ContextVar[RunRules] = ContextVar("run_rules", default=RunRules())  # noqa: B039
@@ -107,6 +115,7 @@ class ForwardRun(TorchFunctionMode):
         self._call_count = 0
         self._outside_tensors: list[tuple[_CallRecord, torch.Tensor, int]] = []
         """The operators' first arguments that no call returned, with their earlier version counters."""
+        self._written_arguments: list[torch.Tensor] = []
         self._contexts = contextlib.ExitStack()
         self._received_edges: dict[int, Edge] = {}
         self._read_nodes: dict[Any, list[Edge]] = {}
@@ -208,7 +217,7 @@ class ForwardRun(TorchFunctionMode):
         token = _active_run.set(None)
         try:
             if self._call_count <= len(self._header.calls):
-                return self._read_result(name, function, arguments)
+                return self._read_result(name, function, arguments, options)
             if function is torch.Tensor.register_hook and (edges := self._list_derived_edges(arguments[0])):
                 function = functools.partial(register_observing_hook, edges)
             elif self._rules.observes_node_hooks and function == _GET_GRAD_FN:
@@ -217,9 +226,16 @@ class ForwardRun(TorchFunctionMode):
                     self._read_nodes[arguments[0].grad_fn] = edges
             if self._is_last:
                 return function(*arguments, **options)
-            return (self._record_layer if is_layer else self._record_operator)(
-                name, function, arguments, options
-            )
+            try:
+                return (self._record_layer if is_layer else self._record_operator)(
+                    name, function, arguments, options
+                )
+            except (LivestageError, InvariantError, MemoryError):
+                raise
+            except Exception as error:  # `forward` may catch it.
+                if self._rules.records_effects:
+                    self._header.calls.append(_CallRecord(name, ["raised", self._table.encode_error(error)]))
+                raise
         except AbsentValueError as error:
             if not error.is_in_later_stage:
                 raise
@@ -235,12 +251,18 @@ class ForwardRun(TorchFunctionMode):
         keys = {derived for source, derived in self._header.dependencies if source == index}
         return [edge for key, edge in self._received_edges.items() if key in keys]
 
-    def _read_result(self, name: str, function: Callable[..., Any], arguments: Any) -> Any:
+    def _read_result(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
         record = self._header.calls[self._call_count - 1]
         if record.name != name:
             raise _create_divergence_error(name, record)
         if record.result == _DEFERRED_WRITE:
             return arguments[0] if isinstance(arguments[0], AbsentTensor) else function(*arguments)
+        match record.result:
+            case ["raised", error]:
+                raise self._table.decode_error(error)
+            case ["written", result, writes]:
+                apply_writes(writes, (arguments, options), self._table)
+                return self._table.decode_value(result)
         written = self._table.decode_value(record.written_tensor)
         if written is not None and AbsentTensor not in (type(written), type(arguments[0])):
             self._table.move_tensor(written, arguments[0])
@@ -249,6 +271,7 @@ class ForwardRun(TorchFunctionMode):
     def _record_layer(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
         references = list(_iterate_references((arguments, options), set()))
         hooks = [(hook, _list_hook_references([hook])) for hook in self._list_new_hooks(function)]
+        observer = ArgumentWrites(references if self._rules.records_effects else [], self._table)
         result = function(*arguments, **options)
         if any(self._has_stored_tensor(*item) for item in hooks):
             raise InvalidInputError(
@@ -260,7 +283,9 @@ class ForwardRun(TorchFunctionMode):
                 f"layer {name} changes a list, dict or other object among its arguments, which a later "
                 "stage would not see; return the new value, or turn the cache off with use_cache=False"
             )
-        self._header.calls.append(_CallRecord(name, self._table.encode_value(result)))
+        writes, value = observer.encode_writes((arguments, options)), self._table.encode_value(result)
+        self._written_arguments += observer.written_tensors
+        self._header.calls.append(_CallRecord(name, ["written", value, writes] if writes else value))
         return result
 
     def _has_stored_tensor(self, hook: Any, previous: list[object]) -> bool:
@@ -314,12 +339,10 @@ def _list_model_frames() -> list[FrameType]:
 
 def _iterate_references(value: Any, visited_ids: set[int]) -> Iterator[object]:
     """Yield the objects that are reachable from `value` through containers and attributes."""
-    if id(value) in visited_ids or isinstance(value, torch.Tensor | ModuleType) or callable(value):
+    if id(value) in visited_ids:
         return
     visited_ids.add(id(value))
-    if not isinstance(value, tuple | list | set | dict):
-        value = getattr(value, "__dict__", ())
-    for item in value.values() if isinstance(value, dict) else value:
+    for item in list_members(value):
         yield item
         yield from _iterate_references(item, visited_ids)
 

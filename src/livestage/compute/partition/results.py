@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import re
 import sys
 from collections import OrderedDict
 from collections.abc import Iterable
@@ -16,6 +17,9 @@ from livestage.compute.partition.absent import AbsentObject, AbsentTensor
 from livestage.compute.partition.liveness import find_live_tensors
 from livestage.protocol.errors import CorruptDataError
 
+_ADDRESS = re.compile("0x[0-9a-f]{8,}")
+"""In an object's `repr`. It differs between holders."""
+
 
 class TensorRecord(Struct, array_like=True):
     shape: list[int]
@@ -24,11 +28,15 @@ class TensorRecord(Struct, array_like=True):
     is_sent: bool
 
 
-def _find_record_type(module_name: str, name: str) -> Any:
-    """Return an imported class whose instances consist of their items and attributes, or `None`."""
-    kind = functools.reduce(
+def _find_imported_object(module_name: str, name: str) -> Any:
+    return functools.reduce(
         lambda owner, part: getattr(owner, part, None), name.split("."), sys.modules.get(module_name)
     )
+
+
+def _find_record_type(module_name: str, name: str) -> Any:
+    """Return an imported class whose instances consist of their items and attributes, or `None`."""
+    kind = _find_imported_object(module_name, name)
     if not isinstance(kind, type):
         return None
     has_attributes = dataclasses.is_dataclass(kind) and not hasattr(kind, "__slots__")
@@ -131,6 +139,27 @@ class ResultTable:
             case list():
                 raise CorruptDataError(f"the previous stage sent the unknown value {data[:3]}")
         return data
+
+    def encode_error(self, error: Exception) -> Any:
+        """A class that cannot be imported is replaced with its first base class that can."""
+        kind = next(
+            base
+            for base in type(error).__mro__
+            if issubclass(base, Exception)
+            and _find_imported_object(base.__module__, base.__qualname__) is base
+        )
+        arguments = [_ADDRESS.sub("0x", item) if type(item) is str else item for item in error.args]
+        return [kind.__module__, kind.__qualname__, self.encode_value([arguments, vars(error)])]
+
+    def decode_error(self, data: Any) -> Exception:
+        """Calls no constructor of a user's class."""
+        kind, (arguments, attributes) = _find_imported_object(*data[:2]), self.decode_value(data[2])
+        if not (isinstance(kind, type) and issubclass(kind, Exception)):
+            raise CorruptDataError(f"the previous stage sent the unknown exception {data[:2]}")
+        error = kind.__new__(kind)
+        error.args = tuple(arguments)
+        vars(error).update(attributes)
+        return error
 
 
 def _create_record(kind: Any, items: list[Any]) -> Any:

@@ -1,0 +1,123 @@
+"""What a call in a split module's `forward` does besides returning: it writes to an array, or raises."""
+
+import types
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from livestage.compute.model import ModuleModel
+from tests.compute.components import Dense
+from tests.compute.composed import (
+    Composed,
+    assert_equals_unsplit,
+    assert_restarts_keep_the_bits,
+    create_batch,
+    create_job,
+    start_pipeline,
+)
+
+BATCHES = [create_batch(seed) for seed in range(3)]
+
+
+class Masking(Dense):
+    def forward(self, values, weights):
+        weights = getattr(weights, "rows", weights)
+        if (rows := (values[:, 0, 0] < -0.1).numpy()).any():
+            weights[torch.from_numpy(rows) if torch.is_tensor(weights) else rows] *= 0.25
+        return super().forward(values)
+
+
+class Gating(Dense):
+    def forward(self, values, weights):
+        hidden = super().forward(values)
+        weights += hidden.mean((1, 2))
+        return hidden
+
+
+class Recording(Dense):
+    def forward(self, values, levels, index):
+        levels[index] = 0.5 * levels[index] + float(values.detach().abs().mean())
+        return super().forward(values) / (1 + levels[index])
+
+
+class Strict(Dense):
+    def forward(self, values, is_strict):
+        class LocalError(KeyError):
+            pass
+
+        if is_strict and values.min() < 0:
+            raise LocalError(f"negative input in {object()}")
+        return super().forward(values)
+
+
+class Network(nn.Module):
+    def __init__(self, kind):
+        super().__init__()
+        layer_classes = {"state": Recording, "layer": Strict, "operator": Dense, "gradient": Gating}
+        self.kind, self.first, self.levels = kind, layer_classes.get(kind, Masking)(), np.zeros(2)
+        self.second, self.third = Dense(), Recording() if kind == "state" else Dense()
+
+    def forward(self, values):
+        if self.kind == "state":
+            return self.third(self.second(self.first(values, self.levels, 0)), self.levels, 1)
+        if self.kind == "operator":
+            try:
+                scale = 1 + values[values == 0].max()
+            except RuntimeError:
+                scale = values.new_full((), 2)
+            return self.third(self.second(self.first(values))) * scale
+        if self.kind == "layer":
+            try:
+                hidden, scale = self.first(values, True), 1
+            except KeyError as error:
+                hidden, scale = self.first(values, False), 2 if "negative" in str(error) else 3
+            return self.third(self.second(hidden)) * scale
+        weights = np.ones((len(values), 2), np.float32)[:, 1]
+        tensor = torch.from_numpy(weights)
+        arguments = {"array": weights, "attribute": types.SimpleNamespace(rows=weights)}
+        hidden = self.first(values, weights=arguments.get(self.kind, tensor))
+        return self.third(self.second(hidden)) * tensor[:, None, None]
+
+
+class NetworkModel(ModuleModel, Composed):
+    source_modules = (__name__, *Composed.source_modules)
+
+    def __init__(self, kind, has_zero_example):
+        super().__init__()
+        self.kind, self.has_zero_example = kind, has_zero_example
+
+    def build_module(self):
+        return Network(self.kind)
+
+    build_unsplit = build_module
+
+    def create_example_batch(self):
+        return super().create_example_batch() if self.has_zero_example else create_batch(0, 12)
+
+
+def create_network_job(kind, has_zero_example=True):
+    job = create_job(NetworkModel, microbatch_count=1, kind=kind, has_zero_example=has_zero_example)
+    return replace(job, split_points=("second", "third"))
+
+
+@pytest.mark.parametrize("has_zero_example", [True, False])
+@pytest.mark.parametrize("kind", ["array", "attribute", "tensor", "gradient"])
+def test_write_to_an_array_argument_reaches_later_stages(kind, has_zero_example, tmp_path):
+    assert_equals_unsplit(start_pipeline(create_network_job(kind, has_zero_example)), BATCHES, tmp_path)
+
+
+def test_layers_keep_their_own_elements_of_a_shared_array(tmp_path):
+    pipeline = start_pipeline(create_network_job("state"))
+    assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+    assert_restarts_keep_the_bits(pipeline.job, BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize("has_zero_example", [True, False])
+@pytest.mark.parametrize("kind", ["operator", "layer"])
+def test_caught_exception_is_raised_in_later_stages(kind, has_zero_example, tmp_path):
+    pipeline = start_pipeline(create_network_job(kind, has_zero_example))
+    assert_equals_unsplit(pipeline, BATCHES, tmp_path)
+    assert_restarts_keep_the_bits(pipeline.job, BATCHES, tmp_path)
