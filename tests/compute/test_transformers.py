@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from livestage.compute.model import load_model
 from livestage.protocol.config_files import load_config
-from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 from livestage.replay import replay_log
 from livestage.testbed.cluster import LocalCluster
@@ -129,7 +128,6 @@ def test_model_that_always_captures_hidden_states_equals_the_unsplit_model(tmp_p
     assert_equals_unsplit(pipeline, [pretrained.AudioClassifier().create_example_batch()] * 2, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a stage's build draws for omitted weights")
 def test_new_head_of_from_pretrained_without_kernels_is_accepted(tmp_path, pretrained):
     pretrained.LanguageModel().build_module().save_pretrained(tmp_path)
     model, options = f"{pretrained.__name__}:LoadedClassifier", {"directory": str(tmp_path)}
