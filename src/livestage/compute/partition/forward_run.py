@@ -83,8 +83,8 @@ class RunRules(NamedTuple):
     is_planning: bool = False
 
     @property
-    def records_effects(self) -> bool:
-        """Whether a call's exception and its writes to arrays reach the later stages."""
+    def has_call_fixes(self) -> bool:
+        """Whether exceptions and writes to arrays reach later stages, and `l1_loss` keeps its `weight`."""
         return self.has_compute_fixes or self.is_validation or self.is_planning
 
 
@@ -233,7 +233,7 @@ class ForwardRun(TorchFunctionMode):
             except (LivestageError, InvariantError, MemoryError):
                 raise
             except Exception as error:  # `forward` may catch it.
-                if self._rules.records_effects:
+                if self._rules.has_call_fixes:
                     self._header.calls.append(_CallRecord(name, ["raised", self._table.encode_error(error)]))
                 raise
         except AbsentValueError as error:
@@ -271,7 +271,7 @@ class ForwardRun(TorchFunctionMode):
     def _record_layer(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
         references = list(_iterate_references((arguments, options), set()))
         hooks = [(hook, _list_hook_references([hook])) for hook in self._list_new_hooks(function)]
-        observer = ArgumentWrites(references if self._rules.records_effects else [], self._table)
+        observer = ArgumentWrites(references if self._rules.has_call_fixes else [], self._table)
         result = function(*arguments, **options)
         if any(self._has_stored_tensor(*item) for item in hooks):
             raise InvalidInputError(
@@ -409,7 +409,7 @@ def intercept_l1_loss() -> None:
     def handle_with_weight(function: Any, tensors: Any, /, *arguments: Any, **options: Any) -> Any:
         if function is nn.functional.l1_loss and len(tensors) == 3 and tensors[2] is not None:
             rules = run_rules.get(None)
-            if rules is None or rules.has_compute_fixes or rules.is_validation:
+            if rules is None or rules.has_call_fixes:
                 options["weight"] = tensors[2]
         return handle_function(function, tensors, *arguments, **options)
 
