@@ -247,6 +247,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Wrong results in two stages are repaired in series (open)](bugs/wrong-results-in-two-stages.md)
 - [A replaced learner was not reported](bugs/replaced-learner-is-not-reported.md)
 - [Frequent updates hide a stuck step (open)](bugs/frequent-updates-hide-stuck-step.md)
+- [Nine learners of two holders need over two minutes (open)](bugs/many-learners-share-two-holders.md)
 - [An export just after another pin stalls training on slow disks (open)](bugs/export-waits-for-spill.md)
 - [An update that enlarges the state keeps the first `state_bytes` (open)](bugs/update-enlarges-state.md)
 - [A worker that restarted after its deadline stayed drained](bugs/restart-after-deadline-stayed-drained.md)
