@@ -653,6 +653,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`YYYYWW` times continued to week 60](bugs/forecast-week-numbers.md)
 - [An elapsed time changed its unit at 10^11](bugs/elapsed-time-changes-unit.md)
 - [Dates with six digits were read as an index](bugs/six-digit-dates-read-as-index.md)
+- [Refused six-digit dates stop a feed permanently (open)](bugs/refused-dates-stay-in-read-log.md)
+- [An upgraded feed averages rows with two offsets (open)](bugs/upgrade-mixes-shifted-times.md)
+- [New rules for times stop a feed with a read log of version 5 (open)](bugs/time-rules-change-within-read-log-version.md)
+- [Quarterly spreadsheet days are read as an index (open)](bugs/quarterly-spreadsheet-days-read-as-index.md)
+- [Some six-digit dates are still misread (open)](bugs/six-digit-dates-read-as-other-notation.md)
 - [A UTC offset in minutes was read as hours and minutes](bugs/offset-in-minutes.md)
 - [An error advised `--id-column` for a column of clock times](bugs/id-advice-for-clock-column.md)
 - [A part in a shared `olddir` fits two writers (not changed)](bugs/shared-olddir-part-is-ambiguous.md)

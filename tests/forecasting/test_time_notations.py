@@ -1,0 +1,140 @@
+"""Open bugs in the conversion of times. Each test also passes without its trigger."""
+
+import contextlib
+from datetime import date, datetime, timedelta
+
+import numpy as np
+import pytest
+
+from livestage.feed import sources
+from livestage.feed.csv_reader import time_columns, times
+from livestage.forecasting import time_scales
+from livestage.forecasting.dataset import load_series
+from livestage.protocol.errors import InvalidInputError
+from tests.feed.csv_files import compute_traffic, format_rows, format_time, write_table
+from tests.feed.receivers import JOB, FakeCluster, append_text, feed_source
+from tests.forecasting.test_misread_files import write_times
+from tests.forecasting.test_numeric_times import describe_series, format_days
+
+DAYS_SINCE_2019 = [(date(2019 + i // 12, i % 12 + 1, 1) - date(2019, 1, 1)).days for i in range(24)]
+
+
+@pytest.fixture(autouse=True)
+def disable_settle_time(monkeypatch):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+
+
+def parametrize_trigger(reason, raises=AssertionError):
+    mark = pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+    return pytest.mark.parametrize("has_trigger", [False, pytest.param(True, marks=mark)])
+
+
+def feed_rows(path, cluster, rows, **options):
+    """Append `rows` to the file `path`, run its feed, and return the only series."""
+    append_text(path, format_rows(rows))
+    batcher, _ = feed_source(
+        sources.FileSource(path), cluster, [path.with_name("log")], job=JOB, rows_per_batch=1, **options
+    )
+    (key,) = batcher._dataset.store.trainable_keys
+    return batcher._dataset.get_series(key)
+
+
+@parametrize_trigger("the numbers are read as an index, as YYYYMM or as YYYYWW")
+@pytest.mark.parametrize(
+    ("start", "offsets"),
+    [(date(2008, 1, 1), range(200)), (date(2019, 1, 1), DAYS_SINCE_2019), (date(2020, 10, 1), range(30))],
+    ids=["before_2010", "monthly", "one_month"],
+)
+def test_dates_with_a_short_year_equal_their_long_form(tmp_path, start, offsets, has_trigger):
+    expected = describe_series(write_times(tmp_path, "date", format_days(start, offsets, "%Y-%m-%d")))
+    cells = format_days(start, offsets, "%y%m%d" if has_trigger else "%Y%m%d")
+    assert describe_series(write_times(tmp_path, "date", cells)) == expected
+
+
+@parametrize_trigger("a 0 makes the series an index")
+def test_placeholder_among_six_digit_dates_is_omitted(tmp_path, has_trigger):
+    cells = format_days(date(2024, 6, 14), range(120))
+    cells[50] = 0 if has_trigger else cells[50]
+    assert describe_series(write_times(tmp_path, "date", cells)) == (120, "2024-10-12T00:00:00Z")
+
+
+@parametrize_trigger("an interval over 45 makes the series an index")
+def test_quarterly_spreadsheet_days_are_dates(tmp_path, has_trigger):
+    dates = [datetime(2010 + index // 4, 1 + 3 * (index % 4), 1, 12) for index in range(40)]
+    cells = [(item - datetime(1899, 12, 30)) / timedelta(1) for item in dates]
+    path = write_times(tmp_path, "timestamp" if has_trigger else "date", cells)
+    assert describe_series(path) == (40, "2020-01-01T12:00:00Z")
+
+
+@parametrize_trigger("only consecutive parts show that the time passes 10^11")
+def test_parts_of_an_elapsed_time_may_be_in_any_order(tmp_path, has_trigger):
+    for name, start in zip("acb" if has_trigger else "abc", (0, 30, 600), strict=True):
+        indices = range(start, {0: 30, 30: 600, 600: 900}[start])
+        rows = [(3 * 10**8 * index, "x", compute_traffic(index)) for index in indices]
+        write_table(tmp_path / f"{name}.csv", "time,cell,load", rows)
+    assert describe_series(tmp_path) == (900, str(27 * 10**10))
+
+
+@parametrize_trigger("the first time is stored as seconds")
+def test_first_row_of_an_elapsed_time_with_a_long_interval_keeps_its_slot(tmp_path, has_trigger):
+    path, cluster = write_table(tmp_path / "a.csv", "time,load", []), FakeCluster()
+    start = 10**9 if has_trigger else 0
+    rows = [(start + 3 * 10**11 * index, compute_traffic(index)) for index in range(60)]
+    series = feed_rows(path, cluster, rows)
+    assert series.values.tolist() == [value for _, value in rows]
+
+
+@parametrize_trigger("the date takes the first column of clock times")
+def test_plain_date_takes_the_clock_time_that_changes_with_it(tmp_path, has_trigger):
+    utc_clocks = [f"{(index - 2) % 24:02}:00" for index in range(100)]
+    pattern = "%Y-%m-%d,{},%H:%M" if has_trigger else "%Y-%m-%d,%H:%M,{}"
+    header = "date,time_utc,time_local" if has_trigger else "date,time_local,time_utc"
+    cells = [format_time(index, 3600, pattern.format(clock)) for index, clock in enumerate(utc_clocks)]
+    (series,) = load_series(write_times(tmp_path, header, cells))
+    assert series.values.tolist() == list(map(compute_traffic, range(100)))
+
+
+@parametrize_trigger("the refused series stays in the read log", InvalidInputError)
+def test_feed_continues_after_a_file_with_refused_dates_is_removed(tmp_path, has_trigger):
+    spool, cluster = tmp_path / "spool", FakeCluster()
+    spool.mkdir()
+
+    def run_feed(name, pattern):
+        rows = [(format_time(index, 86_400, pattern), compute_traffic(index)) for index in range(30)]
+        for number in range(30 if name == "a" else 1):
+            write_table(spool / f"{name}{number}.csv", "date,load", [(t, v + number) for t, v in rows])
+        feed_source(sources.open_source(spool), cluster, [tmp_path / "log"], job=JOB, rows_per_batch=10)
+
+    run_feed("a", "%Y-%m-%d")
+    with contextlib.suppress(InvalidInputError):
+        run_feed("b", "%d%m%y" if has_trigger else "2024-13-%d")
+    (spool / "b0.csv").unlink()
+    for name in "cdefghijklmn":
+        run_feed(name, "%Y-%m-%d")
+    assert len(cluster.batches) >= 88 + 12 * 3
+
+
+@parametrize_trigger("the retained observations keep the site's offset")
+def test_upgraded_feed_with_a_zone_column_averages_no_rows(tmp_path, monkeypatch, has_trigger):
+    path, cluster = write_table(tmp_path / "a.csv", "Time (UTC),timezone,load", []), FakeCluster()
+    rows = [(format_time(i), "America/New_York" if has_trigger else "UTC", 1000 + i) for i in range(300)]
+    with monkeypatch.context() as patch:  # Release 5548648 applies the zone column.
+        patch.setattr(time_columns, "_has_offset", lambda title: False)
+        feed_rows(path, cluster, rows[:200])
+    assert np.array_equal(feed_rows(path, cluster, rows[200:]).values, np.arange(1000, 1300))
+
+
+@parametrize_trigger("the read log does not record the rules for times", sources.SourceChangedError)
+@pytest.mark.parametrize("has_offset", [False, True])
+def test_read_log_of_version_5_continues_with_new_rules(tmp_path, monkeypatch, has_offset, has_trigger):
+    path, cluster = write_table(tmp_path / "a.csv", "time,load", []), FakeCluster()
+    rows = [
+        (format_time(i) + " -300" if has_offset else format_time(i, 86_400, "%y%m%d"), compute_traffic(i))
+        for i in range(90)
+    ]
+    with monkeypatch.context() as patch:
+        if has_trigger:  # The rules before b2e216a and 9b99776.
+            patch.setattr(times, "find_minute_count", lambda text: None)
+            patch.setattr(time_scales, "convert_date_numbers", lambda *arguments: None)
+        feed_rows(path, cluster, rows[:60], ambiguous_zone=None if has_trigger else "America/Chicago")
+    assert len(feed_rows(path, cluster, rows[60:], ambiguous_zone="America/Chicago").slots) == 90
