@@ -5,11 +5,13 @@
 - **Cause:** the kernel reads a block before it writes a part of it. A repair that ended inside the bad block therefore failed with EIO.
   The earlier tests let every write succeed. The mirror's own repair had the same mistake.
   If the block failed while the coordinator ran, its appends failed, and their retries kept the repair from starting.
-- **Fix:** if a write fails, and a read of its last block fails too, `write_over_bad_sector` repeats it with zeros up to the block's end, and
-  restores the file's size. An append that starts inside such a block marks the block's first entry as damaged, and the repair runs between the retries.
+- **Fix:** if a write reaches the file's end and fails, and a read of its last block fails too, `write_over_bad_sector` repeats it with zeros up to
+  the block's end, and restores the file's size. The mirror writes adjacent entries together. An append that starts inside such a block marks the block's first entry as damaged, and the repair runs between the retries.
   A crash before the truncation leaves under one block of zeros after the last entry: a torn tail in the newest segment, and unread bytes in another.
 - **Rejected:** truncating first removes the readable entries after the block, and those that only a transient error hides.
   A new file copies the whole segment, needs that space, and cannot be completed if it has a second bad block.
 - **Tests:** `tests/storage/test_bad_blocks.py` and `tests/coordinator/test_bad_log_block.py`. It was not run on a block device.
-- **Cost:** if the repair's source ends inside the block, the unreadable bytes after it become zeros, even if a later read would have returned them.
-  They are then repaired like any other damage. Keeping them would block the repair after a power loss, when the mirror lacks the torn entry.
+- **First version:** it also padded over stored bytes. The independent test of the fix made reads fail for 30 s on a single coordinator whose mirror
+  had stopped growing, and the repair zeroed the only copy of five steps.
+- **Still open:** a repair that ends inside the bad block, before the file's end, fails. That is so if the source lacks a torn last entry, or
+  if one download has fewer entries than the block. `test_unreadable_block_is_rewritten_after_a_start[1-*]` is expected to fail.

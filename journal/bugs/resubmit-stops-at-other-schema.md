@@ -7,3 +7,5 @@
   the remedy. With `--accept-loss`, the sequence number is inherited without the batch, and the loss is reported.
 - **Test:** `test_batch_that_the_successors_schema_rejects_is_omitted_only_as_an_accepted_loss`.
 - **Cost:** each batch is read once more.
+- **Count of a repeat:** the independent test of the fix found that a repeat with `--accept-loss` counted the omitted batches as accepted. It no longer does
+  (`test_repeated_resubmission_reports_a_batch_that_an_earlier_one_omitted`).

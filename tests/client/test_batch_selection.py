@@ -235,7 +235,9 @@ def test_repeated_resubmission_reports_a_batch_that_an_earlier_one_omitted(tmp_p
         assert len(resubmit_batches(new, [damaged], 0, is_loss_accepted=True).losses) == 1
     with pytest.raises(InvalidInputError, match="omitted the batches of the old job's step 2"):
         resubmit_batches(new, [intact], 0)
-    assert "step 2" in resubmit_batches(new, [intact], 0, is_loss_accepted=True).losses[0]
+    plan = resubmit_batches(new, [intact], 0, is_loss_accepted=True)
+    assert "step 2" in plan.losses[0]
+    assert [record.step for record in plan.list_submitted_records()] == [1, 3]
     assert list_numbers(new) == [1, 3]
 
 

@@ -1,4 +1,4 @@
-"""A repair replaces an unreadable block that it covers only in part, and changes no readable byte."""
+"""A repair replaces an unreadable block at the end of a file too, and changes no other stored byte."""
 
 import errno
 from unittest.mock import Mock
@@ -14,6 +14,7 @@ from tests.storage.test_log import MANIFEST, create_entries
 
 ENTRIES = create_entries(50)
 SEGMENT = get_segment_path("log", 1)
+PARTIAL_SOURCE_FAILS = pytest.mark.xfail(strict=True, raises=OSError, reason="the write ends in the block")
 
 
 def create_log(directory):
@@ -23,7 +24,7 @@ def create_log(directory):
 
 
 @pytest.mark.parametrize("offset", [BLOCK_SIZE, -1], ids=["middle", "end"])
-@pytest.mark.parametrize("entry_count", [1, len(ENTRIES)])
+@pytest.mark.parametrize("entry_count", [pytest.param(1, marks=PARTIAL_SOURCE_FAILS), len(ENTRIES)])
 def test_unreadable_block_is_rewritten_after_a_start(tmp_path, offset, entry_count):
     file_system, _, expected = create_log(tmp_path)
     block = BadBlock(file_system, SEGMENT, offset % len(expected))
@@ -61,3 +62,11 @@ def test_failed_write_to_a_readable_block_is_not_padded(tmp_path):
     file_system.write = Mock(side_effect=[OSError(errno.EIO, "Input/output error"), None])
     with pytest.raises(OSError, match="Input/output"):
         write_over_bad_sector(file_system, "file", 0, [b"in"])
+
+
+def test_repair_from_a_shorter_source_keeps_the_entries_that_a_transient_error_hides(tmp_path):
+    _, _, expected = create_log(tmp_path)
+    BadBlock(file_system := LocalFileSystem(tmp_path), SEGMENT, BLOCK_SIZE)
+    with pytest.raises(OSError, match="Input/output"):
+        write_over_bad_sector(file_system, SEGMENT, 0, [expected[: BLOCK_SIZE + 1]])
+    assert (tmp_path / SEGMENT).read_bytes() == expected

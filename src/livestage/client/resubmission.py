@@ -127,6 +127,9 @@ def _check_omitted_batches(client: Client, plan: Resubmission) -> None:
                 "to train on them, or pass --accept-loss"
             )
         plan.losses.append(problem)
+        omitted_steps = set(steps)
+        for index, (record, is_submitted) in enumerate(plan.batches):
+            plan.batches[index] = PlannedBatch(record, is_submitted and record.step not in omitted_steps)
 
 
 def _list_predecessor_sequences(plan: Resubmission) -> dict[str, tuple[int, ...]]:

@@ -59,10 +59,10 @@ def read_small_file(file_system: FileSystem, path: str) -> memoryview:
 
 
 def write_over_bad_sector(file_system: FileSystem, path: str, offset: int, parts: Sequence[Buffer]) -> None:
-    """Like `FileSystem.write`, but if it fails and its last block is unreadable, zero the rest of that block.
+    """Like `FileSystem.write`, but also replaces an unreadable last block if `parts` reach the file's end.
 
-    The kernel reads a block before it writes a part of it, even at the end of the file. No readable byte
-    changes outside `parts`. A write that starts inside an unreadable block still fails.
+    The kernel reads a block before it writes a part of it, so the write is repeated with padding. Stored
+    bytes outside `parts` never change: a read error can be transient, and they can be the only copy.
     """
     try:
         file_system.write(path, offset, parts)
@@ -73,12 +73,11 @@ def write_over_bad_sector(file_system: FileSystem, path: str, offset: int, parts
             error.errno not in DAMAGE_ERRNOS
             or not padding
             or not _is_unreadable(file_system, path, end_offset)
+            or file_system.get_size(path) > end_offset
         ):
             raise
-        size = max(end_offset, file_system.get_size(path))
         file_system.write(path, offset, [*parts, padding])
-        if size < end_offset + len(padding):
-            file_system.truncate(path, size)
+        file_system.truncate(path, end_offset)
 
 
 def _is_unreadable(file_system: FileSystem, path: str, offset: int) -> bool:

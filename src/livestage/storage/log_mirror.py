@@ -27,6 +27,7 @@ class LogMirror:
     def store_entries(self, log: LogWriter, entries: list[LogEntry]) -> None:
         """Write those of `entries`, which are intact in `log`, that the mirror lacks."""
         self._file_system.create_directory(MIRROR_DIRECTORY)
+        writes: list[tuple[str, int, bytearray]] = []
         for entry in entries:
             step, data = entry.record.step, b"".join(log_format.encode_entry(entry))
             offset = log.segments.find_offset(step)
@@ -34,7 +35,12 @@ class LogMirror:
                 if bytes(self._segments.read_bytes(step, offset, len(data))) == data:
                     continue
             path = log_format.get_segment_path(MIRROR_DIRECTORY, step)
-            write_over_bad_sector(self._file_system, path, offset, [data])
+            if writes and (writes[-1][0], writes[-1][1] + len(writes[-1][2])) == (path, offset):
+                writes[-1][2].extend(data)  # Only a write of all its entries replaces an unreadable block.
+            else:
+                writes.append((path, offset, bytearray(data)))
+        for path, offset, contents in writes:
+            write_over_bad_sector(self._file_system, path, offset, [contents])
 
     def read_lost_entries(self, log: LogWriter, first_step: int, last_step: int) -> list[LogEntry]:
         """Return consecutive entries from `first_step` on that `log` cannot read, all of one segment.
