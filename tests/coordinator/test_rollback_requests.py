@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from livestage.coordinator.errors import ConflictError
+from livestage.coordinator.leader import sequencer
 from livestage.coordinator.leader.rollbacks import MAX_PENDING_S
 from livestage.coordinator.schema import Progress
 from livestage.protocol.api import RevisionRequest, RollbackRequest
@@ -21,6 +22,7 @@ from livestage.storage.worker_disk import RECORD_DIRECTORY
 from livestage.worker import record_store
 from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.coordinator.test_trim_requests import request_trim
+from tests.simulation import clients
 from tests.simulation import cluster as cluster_module
 from tests.simulation.network import LinkFault
 from tests.simulation.node import DISK_BYTES_PER_S
@@ -170,6 +172,30 @@ def test_leaders_retrain_every_batch_once_without_the_command_and_no_trim_delete
     simulation.finish()
     expected = [history.batches[step].batch_digest for step in (*range(3, 13), *range(15, 51))]
     assert list_retrained_digests(simulation) == expected
+
+
+@pytest.mark.parametrize(("capacity", "expected_count"), [(6.5, 3), (1.5, 1)])
+def test_retrained_batches_take_half_of_the_pending_bytes(
+    monkeypatch: pytest.MonkeyPatch, capacity: float, expected_count: int
+) -> None:
+    """`MAX_PENDING_BYTES` is the size of `capacity` batches."""
+    batch_bytes, counts = 20_000, []
+
+    def record_queue_length() -> bool:
+        state = get_state(simulation)
+        counts.append(state.tail - state.head)
+        return len(list_retrained_digests(simulation)) == 12
+
+    monkeypatch.setattr(clients, "NORMAL_BATCH", clients.NORMAL_BATCH + bytes(batch_bytes))
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        wait_until(simulation, lambda: simulation.history.head > 14)
+        stop_feed(simulation)
+        wait_until(simulation, lambda: get_state(simulation).head == get_state(simulation).tail)
+        monkeypatch.setattr(sequencer, "MAX_PENDING_BYTES", int(capacity * batch_bytes))
+        RollbackCommand(simulation.cluster, 2, ((3, 14),))
+        wait_until(simulation, record_queue_length, timeout_s=60)
+    assert max(counts) == expected_count
 
 
 def test_new_leader_commits_the_pending_rollback_of_an_idle_job(simulation: Simulation) -> None:

@@ -42,7 +42,7 @@ class Retrainer:
         )
 
     def submit_batches(self) -> None:
-        """A running job's other producers keep half of the queue."""
+        """A running job's other producers keep half of the queue, in batches and in bytes."""
         state, retraining = self._state, self._state.settings.retraining
         if retraining is None or state.get_active_rollback() is not None:
             return
@@ -50,15 +50,17 @@ class Retrainer:
         if not state.list_retrained_ranges():
             self._entries = {}
             return
-        if state.settings.pause_step is None:
-            max_count = max(1, max_count // 2)
-        for _ in range(max_count - self._sequencer.count_queued_batches(producer)):
+        fraction = 0.5 if state.settings.pause_step is None else 1.0
+        max_count = max(1, int(fraction * max_count))
+        free_bytes = self._sequencer.count_free_bytes(producer, fraction)
+        for queued_count in range(self._sequencer.count_queued_batches(producer), max_count):
             if not (ranges := retraining.list_ranges(self._sequencer.get_last_sequence(producer))):
                 return
             if (entry := self._entries.get(ranges[0].start)) is None:
                 self._read_entries(ranges[0])
                 return
-            if not self._sequencer.submit_logged_batch(producer, entry):
+            free_bytes -= len(entry.batch)
+            if (queued_count and free_bytes < 0) or not self._sequencer.submit_logged_batch(producer, entry):
                 return
 
     def _read_entries(self, steps: range) -> None:

@@ -4,7 +4,7 @@ import itertools
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -152,6 +152,11 @@ class Sequencer:
     def count_queued_batches(self, producer: str) -> int:
         return sum(batch.record.producer == producer for batch in self._batches.values())
 
+    def count_free_bytes(self, producer: str, fraction: float) -> float:
+        """Return `fraction` of `MAX_PENDING_BYTES`, minus the bytes of the queued batches of `producer`."""
+        records = (batch.record for batch in self._batches.values() if batch.record.producer == producer)
+        return fraction * MAX_PENDING_BYTES - self._count_bytes(records)
+
     def update_reserved_step(self) -> None:
         """Follow the start and the cancellation of a pending rollback that found no batch."""
         state = self._state
@@ -275,7 +280,9 @@ class Sequencer:
 
     def _count_pending_bytes(self) -> int:
         """Exclude what earlier terms never accepted: only the commits of further batches discard that."""
-        batches = self._list_unarchived_batches()
+        return self._count_bytes(self._list_unarchived_batches())
+
+    def _count_bytes(self, batches: Iterable[BatchRecord]) -> int:
         return sum(len(self._pending.get_payload(batch.step, batch.batch_digest) or b"") for batch in batches)
 
     def _restore_batch(self, batch_digest: bytes, payload: memoryview) -> None:
