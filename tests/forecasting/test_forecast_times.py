@@ -146,6 +146,16 @@ def test_empty_row_that_is_slightly_early_has_its_slot(tmp_path, cells, empty_co
     assert second[0].time.startswith(expected)
 
 
+@pytest.mark.parametrize(("interval_s", "offset_s"), [(300, 260), (3600, 3300), (86_400, 79_200)])
+def test_row_of_another_series_shortly_before_a_slot_does_not_take_it(tmp_path, interval_s, offset_s):
+    next_time, rows = 1_704_067_200, []
+    for index in range(-100, 0):
+        time = next_time + index * interval_s
+        rows += [(time, 5 + index % 7, ""), (time + offset_s, "", 5 + index % 11)]
+    north, _ = compute_forecasts(tmp_path, "time,north,south", rows)
+    assert north[0].time == "2024-01-01T00:00:00Z"
+
+
 def test_early_poll_without_a_value_has_its_slot(tmp_path):
     times = [1_704_067_200 + 300 * index + index % 3 for index in range(100)]
     rows = [(time, 5 + index % 7, 5 + index % 11 if index < 99 else "") for index, time in enumerate(times)]

@@ -353,6 +353,33 @@ def test_trained_state_in_the_attribute_of_the_training_rows_is_refused(tmp_path
         load_forecaster(full_state, job_path)
 
 
+class PatchState(nn.LSTMCell):
+    """Its state has two rows for each row of the batch."""
+
+    def __init__(self):
+        super().__init__(12, 2)
+        self.state = None
+
+    def forward(self, inputs):
+        hidden, cell = super().forward(inputs.reshape(-1, 12), self.state)
+        if self.training:
+            self.state = (hidden.detach(), cell.detach())
+        return hidden.reshape(-1, 4)
+
+
+class PatchStateForecaster(FeatureForecaster):
+    def build_stage(self, stage, stage_count):
+        return PatchState()
+
+
+def test_forecast_omits_a_state_with_several_rows_for_each_training_row(tmp_path, data_path):
+    job = replace(create_job(), model=f"{__name__}:PatchStateForecaster", microbatch_count=1, stage_count=1)
+    save_config(job_path := tmp_path / "job.toml", job)
+    (pipeline := start_pipeline(job)).run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+    forecaster = load_forecaster(pipeline.export(tmp_path / "full_state", full_state=True), job_path)
+    assert forecaster.predict_values(np.ones((3, 24))).shape == (3, 4)
+
+
 class FlaggedState(nn.Linear):
     def __init__(self):
         super().__init__(24, 4)

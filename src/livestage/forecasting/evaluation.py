@@ -202,13 +202,14 @@ def _are_different(first: FloatArray, second: FloatArray) -> bool:
 def _find_mixed_state(load_copy: Callable[[], Forecaster], row_paths: Iterable[str]) -> str | None:
     """Name a value among `row_paths` that also has trained state on which the forecasts depend."""
 
-    def select_leaf(own: Any, later: Any) -> Any:
-        return own if torch.is_tensor(own) and _TRIAL_ROW_COUNT in own.shape else later
+    def select_leaf(own: Any, later: Any, halved: Any) -> Any:
+        return own if torch.is_tensor(own) and own.shape != halved.shape else later
 
     with suppress_model_errors(), suppress_output():  # The model may reject these rows.
         with seed_generators(1):
             (later := load_copy()).train_transient_state(step_count=3)
-        later_changes = later.find_changes()
+            (halved := load_copy()).train_transient_state(_TRIAL_ROW_COUNT // 2)
+        later_changes, halved_changes = later.find_changes(), halved.find_changes()
         for path in sorted(row_paths):
             if isinstance(later_changes[path].value, torch.Tensor | bool):
                 continue
@@ -218,7 +219,9 @@ def _find_mixed_state(load_copy: Callable[[], Forecaster], row_paths: Iterable[s
                     (forecaster := load_copy()).train_transient_state()
                 if is_mixed:
                     change = forecaster.find_changes()[path]
-                    value = tree_map(select_leaf, change.value, later_changes[path].value)
+                    value = tree_map(
+                        select_leaf, change.value, later_changes[path].value, halved_changes[path].value
+                    )
                     change.node.write_value(change.name, value)
                 with seed_generators(2):
                     forecasts.append(forecaster.predict_values(_create_history(forecaster, _TRIAL_ROW_COUNT)))

@@ -78,8 +78,9 @@ class Observations:
     unit: str | None = None
     has_dates: bool = False
     last_gap_times: tuple[float, ...] = (-math.inf, -math.inf)
-    """The two latest times of rows without a value, in ascending order."""
-    """Of the latest row without a value. Only `record_gaps` sets it."""
+    """The two latest times of rows without a value, in ascending order. Only `record_gaps` sets them."""
+    min_gap_lead_time: float = math.inf
+    """The shortest time from a row without a value to the next value."""
     series: Series | None = None
     """Cached until the next observation."""
 
@@ -178,6 +179,7 @@ class SeriesStore:
                 end_times[name] = times[~mark_placeholder_times(times)].max(
                     initial=end_times.get(name, -math.inf)
                 )
+        value_times: dict[int, FloatArray] = {}
         for rows in (rows for rows in parts if not rows.list_names(Role.TIME_INDEX)):
             (time_column,) = rows.list_names(Role.TIME)
             times = _convert_times(numbers := rows.columns[time_column])
@@ -197,6 +199,10 @@ class SeriesStore:
                             continue
                         gap_times = np.unique([*item.last_gap_times, *new_times[-2:]])
                         item.last_gap_times, item.series = tuple(gap_times[-2:].tolist()), None
+                        if id(item) not in value_times:
+                            value_times[id(item)] = np.append(np.sort(item.times), math.inf)
+                        lead_time = _find_min_lead_time(times[indices], value_times[id(item)])
+                        item.min_gap_lead_time = min(item.min_gap_lead_time, lead_time)
 
     def _qualify_id(self, cells: SeriesKey, id_columns: list[str], rows: Rows) -> SeriesKey:
         """Put the names of `id_columns` before `cells` if those are also the id of another kind of series."""
@@ -300,7 +306,12 @@ class SeriesStore:
             table, tolerance = self._time_tables.get(name), 0.0
             if gap_time > times.max() and (table is None or table.scale is None):
                 tolerance = compute_gap_tolerance(
-                    name, times, observations.has_dates, previous_time, gap_time
+                    name,
+                    times,
+                    observations.has_dates,
+                    previous_time,
+                    gap_time,
+                    observations.min_gap_lead_time,
                 )
                 gap_time = floor_to_month(name, times, observations.has_dates, gap_time, tolerance)
             if has_trailing_gap := gap_time > times.max():
@@ -452,6 +463,11 @@ def _pack_column(times: FloatArray, values: FloatArray, bounds: list[int]) -> tu
     indices = np.flatnonzero(~np.isnan(values))
     offsets = np.searchsorted(indices, bounds) * values.itemsize
     return times[indices].tobytes(), values[indices].tobytes(), offsets.tolist()
+
+
+def _find_min_lead_time(gap_times: FloatArray, value_times: FloatArray) -> float:
+    """`value_times` are sorted, and end with infinity."""
+    return float((value_times[np.searchsorted(value_times, gap_times, side="right")] - gap_times).min())
 
 
 def _convert_times(times: NDArray[Any]) -> FloatArray:

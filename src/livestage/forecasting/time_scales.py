@@ -105,15 +105,22 @@ def _are_fractional_days(time_column: str, times: FloatArray) -> bool:
 
 
 def compute_gap_tolerance(
-    time_column: str, times: FloatArray, are_dates: bool, previous_time: float, end_time: float
+    time_column: str,
+    times: FloatArray,
+    are_dates: bool,
+    previous_time: float,
+    end_time: float,
+    min_lead_time: float,
 ) -> float:
     """Return how early the row at `end_time` may be for its slot, as a fraction of its time since `times`.
 
     A sixth of the time since the previous row covers a clock change between rows that are six hours apart.
+    A row that is nearer to `min_lead_time` before a slot than to the slot is a poll of another series.
     """
     if _infer_linear_scale(time_column, times, are_dates) is None:
         return 0.0
-    return float((end_time - max(previous_time, times.max())) / (end_time - times.max()) / 6)
+    tolerance = min((end_time - max(previous_time, times.max())) / 6, min_lead_time / 2)
+    return float(tolerance / (end_time - times.max()))
 
 
 def floor_to_month(
