@@ -460,6 +460,21 @@ def test_small_term_of_the_last_layer_is_accepted(kind):
     build_manifest(create_job(SmallTerm, kind=kind, is_last_only=True))
 
 
+class NumberedHeadPenalty(Base):
+    def build_stage(self, stage, stage_count):
+        module = split_sequential([Dense, Dense], stage, stage_count)
+        self.penalized_weights = [module[-1].linear.weight] if stage == 1 else []
+        return module
+
+    def compute_loss(self, output, batch):
+        penalty = sum(weight.abs().sum() for weight in self.penalized_weights)
+        return super().compute_loss(output, batch) + 1e-2 * penalty
+
+
+def test_term_of_a_stage_that_is_selected_by_its_number_is_accepted():
+    build_manifest(create_job(NumberedHeadPenalty))
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="build_stage cannot build one stage")
 def test_term_of_the_stored_module_is_refused_with_fixed_boundaries():
     with pytest.raises(InvalidInputError):

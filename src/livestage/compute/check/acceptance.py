@@ -222,7 +222,9 @@ class _Comparison:
             self._unsplit.compute_gradients(self._unsplit.compute_loss(example.batch))
             self._unsplit.global_variables.discard_changes()
             torch.set_rng_state(random_state)
-            names = [] if self._unsplit.has_drawn else self._run_passes(example)[1]
+            # `build_stage` may select the term by the stage's number, so that a build of one stage lacks it.
+            if self._unsplit.has_side_path and not self._unsplit.has_drawn:
+                names = self._run_passes(example)[1]
         if names:
             raise _create_difference_error(
                 f"without the module's output, the gradient of {names[0]}", _SIDE_PATH_CAUSE
