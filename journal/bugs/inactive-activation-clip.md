@@ -10,5 +10,6 @@
 - **Second fix:** the comparison also runs if the model's source names a method that registers a hook on a `grad_fn`, which no mode sees. It bypasses batch normalization, whose own dependence on the microbatches hid the clip: `test_inactive_clip_on_a_grad_fn_trains_as_unsplit`, `test_inactive_clip_beside_batch_normalization_gets_one_microbatch`.
 - **Open:** a hook in a branch that the example batch misses. Halting at each such hook would stop jobs whose limit is never reached. A model that differs without
   the scale for another reason keeps its microbatches: otherwise a hook that only logs would remove them.
+- **Tried and not kept:** calling a recorded hook on the joined gradients of the microbatches, and halting if that differs from its joined results. A prototype found the rare norm clip and passed a limit for each row. It also halted a correct limit for each row of a time-major tensor, since a hook does not say which dimension has the rows. An exact test must repeat the step with one microbatch, which needs the whole batch's activations in memory.
 - **Test:** `test_clip_that_only_a_later_batch_activates_trains_as_unsplit`.
 - **Cost:** two more comparisons in the trial of such a model. A norm limit that is never reached also costs the microbatches, and is refused with shards.

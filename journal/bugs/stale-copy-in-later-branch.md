@@ -11,5 +11,6 @@
 - **Logging** through `detach().cpu()`, `pprint`, `add_histogram` and the like counted as a use, and no longer does.
 - **Regression:** the independent test of that fix had a correct hook refused beside a logged statistic of its tensor. A stage now names which sent tensor derives from which, and the hook is refused only if a derived one gets a nonzero gradient in the same backward pass: `test_hook_beside_a_logged_statistic_trains`.
 - **Not covered:** a hook on a tensor that only an earlier stage uses, or on `grad_fn`, a hook that stores its part of the gradient, a clamp that only the whole gradient would reach, a newly assigned number in a model with a clock, and a list outside the layers that every stage changes.
+- **Tried and not kept, for a model with a clock:** naming every new number of a layer. A prototype halted both wrong models, with the clock in the layer or in the loss. It also halted a correct model whose clock decides whether it assigns a number that nothing reads, since the names are part of the voted payload. They would need a message outside the vote: `test_new_number_of_a_model_with_a_clock_trains_or_is_refused`.
 - **Test:** `tests/compute/test_stage_copies.py`, `test_model_trains_as_unsplit_or_is_refused[later_branch]`.
 - **Cost:** two more searches for changed attributes in each step. Their time was not measured.

@@ -15,4 +15,7 @@
 - **Third fix, for an update of code and options:** the new code with the old options alone would refuse the remedy, a renamed attribute. So if that test finds a cache, the command exports the job's state and runs a step of the new code on it. The update is refused only if the cache then still equals the one that the old options fill. A renamed or refilled cache differs, and so does state that any batch has changed, so the remedy loses nothing: `test_update_of_the_code_and_of_a_cached_option_is_refused`. Such an update downloads the state, and is accepted with a warning if that fails.
 - **Open:** a successor lacks the old options, and an update lacks the old code. Comparing an export's attribute with a new one would refuse rarely updated state, also with unchanged options.
   No exact rule exists for a stored state: if a rare batch halves the table, a job with a gain of 2 and one such batch stores the same table as a job with a gain of 1. A successor with a gain of 2 must keep the first and refill the second.
+  The same pair applies to an update of the code, with the gain as a constant in the source. The two tables were equal in a run.
+- **Tried and not kept, for a cache that the example batch does not fill:** running the test with inputs that are 1024 times larger. A prototype found neither a cache behind a limit on an activation nor one for batches of one row. Using the job's logged batches was not attempted.
+- **Open:** in an update of code and options, a maximum that no batch has raised equals a cache in its state and in every step, and is refused. Renaming it loses nothing: `test_update_of_the_code_and_of_the_start_of_an_unreached_maximum_is_accepted`.
 - **Test:** `test_update_refills_a_cache_that_depends_on_an_option` and `test_cache_gets_the_new_option` are expected to fail. The other tests of `tests/compute/test_stale_caches.py` have the state that a fix must keep.

@@ -7,6 +7,7 @@ import random
 import pytest
 import safetensors.torch
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from livestage.compute.executor import TorchStageExecutor
@@ -16,13 +17,14 @@ from livestage.compute.step import passes
 from livestage.compute.tensors import decode_payload, encode_gradients, encode_payload
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, InvariantError
-from livestage.protocol.job import JobConfig
+from livestage.protocol.job import JobConfig, LegacyRevision
 from livestage.protocol.records import Reduction
 from livestage.protocol.schedule import get_shard_microbatches
 from tests.compute import components, composed, models, process_state
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.hazards import TRIGGER_VALUE, create_triggering_batch
 from tests.compute.pipeline import LocalPipeline
+from tests.compute.revisions import update_pipeline
 from tests.compute.sharded import (
     CountingSigns,
     NormalizedStateful,
@@ -323,6 +325,16 @@ def test_rare_sum_that_a_snapshot_has_changed_has_all_shards_or_is_refused(tmp_p
         pipeline.run_step(batch := create_rising_batch())
         increment = 9 if action == "add_row_count" else abs(batch["features"]).sum()
         assert pipeline.load_weights(tmp_path)["0.total"].item() == pytest.approx(100 + increment, rel=1e-6)
+
+
+def test_upgraded_job_continues_with_the_row_count_of_shard_0(tmp_path):
+    job = create_job(Stateful, action="add_row_count", threshold=TRIGGER_VALUE)
+    pipeline = LocalPipeline(replace(job, compute_version=UNSET, build_version=UNSET))
+    pipeline.run_step(create_rising_batch())
+    assert (row_count := pipeline.load_weights(tmp_path)["0.total"].item()) > 0
+    update_pipeline(pipeline, 1, LegacyRevision(0, {}))
+    pipeline.run_step(create_rising_batch())
+    assert pipeline.load_weights(tmp_path)["0.total"] == 2 * row_count
 
 
 @pytest.mark.parametrize("boundary_bits", [32, 8])

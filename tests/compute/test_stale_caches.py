@@ -349,6 +349,18 @@ def test_update_whose_code_replaces_the_cache_is_accepted(tmp_path, model):
     assert revise_code_and_gain(tmp_path, FunctionCache, model).revision == 1
 
 
+class UnreachedMaximum(FunctionCache):
+    def get_table(self, hidden):
+        if (peak := hidden.detach().max() / 1e6) > super().get_table(hidden).max():
+            self.table = create_table(peak.item())
+        return self.table
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="its state and steps equal those of a cache")
+def test_update_of_the_code_and_of_the_start_of_an_unreached_maximum_is_accepted(tmp_path):
+    assert revise_code_and_gain(tmp_path, UnreachedMaximum, RevisedModel).revision == 1
+
+
 class RarelyHalvedTable(FunctionCache):
     def get_table(self, hidden):
         if len(hidden) == 1:

@@ -345,8 +345,83 @@ class AnnealedInput(Base):
         return super().compute_loss(output, batch)
 
 
-def test_number_that_every_stage_changes_for_get_inputs_trains(tmp_path):
-    assert_equals_unsplit(start_pipeline(create_job(AnnealedInput)), BATCHES, tmp_path)
+class AnnealedByName(Base):
+    warmth = 1.0
+
+    def create_optimizer(self, module):
+        optimizer = super().create_optimizer(module)
+        optimizer.register_step_post_hook(lambda *_: setattr(self, "warmth", self.warmth * 0.5))
+        return optimizer
+
+    def get_inputs(self, batch):
+        return batch["features"] * self.warmth
+
+    def compute_loss(self, output, batch):
+        if output.isnan().any():
+            self.warmth = 1.0
+        return super().compute_loss(output, batch)
+
+
+class MovingAverage:
+    def __init__(self):
+        self.average = 1.0
+
+    def __call__(self, target):
+        self.average = 0.9 * self.average + 0.1 * target
+
+
+class AnnealedAverage(Base):
+    """The optimizer and the loss each update their own instance."""
+
+    def __init__(self):
+        super().__init__()
+        self.input_scale, self.mean_loss = MovingAverage(), MovingAverage()
+
+    def create_optimizer(self, module):
+        optimizer = super().create_optimizer(module)
+        optimizer.register_step_post_hook(lambda *_: self.input_scale(0.5))
+        return optimizer
+
+    def get_inputs(self, batch):
+        return batch["features"] * self.input_scale.average
+
+    def compute_loss(self, output, batch):
+        MovingAverage.__call__(self.mean_loss, (loss := super().compute_loss(output, batch)).item())
+        return loss
+
+
+@pytest.mark.parametrize("model", [AnnealedInput, AnnealedByName, AnnealedAverage])
+def test_number_that_every_stage_changes_for_get_inputs_trains(tmp_path, model):
+    assert_equals_unsplit(start_pipeline(create_job(model)), BATCHES, tmp_path)
+
+
+class LastSpike(Base):
+    """The loss assigns `last_spike` without reading it, so the state lacks its value."""
+
+    last_spike = 0.0
+
+    def get_inputs(self, batch):
+        assert self.last_spike < 1e6
+        return batch["features"] / (2 if self.kind == "limit" and self.last_spike > 100 else 1)
+
+    def compute_loss(self, output, batch):
+        if batch["features"].max() > 5:
+            self.last_spike = 5.0
+        return super().compute_loss(output, batch)
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "assertion",
+        pytest.param(
+            "limit",
+            marks=pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the value is unknown"),
+        ),
+    ],
+)
+def test_discarded_number_of_the_loss_that_changes_no_input_trains(tmp_path, kind):
+    assert_equals_unsplit(start_pipeline(create_job(LastSpike, kind=kind)), BATCHES * 2, tmp_path)
 
 
 @pytest.mark.cluster
@@ -478,9 +553,50 @@ class RateFromLoss(Base):
         return super().compute_loss(output, batch)
 
 
+class UnselectedRate(Base):
+    create_optimizer = RateFromLoss.create_optimizer
+
+    def compute_loss(self, output, batch):
+        if batch["features"].max() > 5:
+            for group in self.optimizer.param_groups:
+                group["lr"] *= 0.1
+        return super().compute_loss(output, batch)
+
+
+class SelectedRate(Base):
+    """`kind` selects the test by which only the head's group changes."""
+
+    def create_optimizer(self, module):
+        groups = [
+            {"params": layer.parameters(), "name": name} | ({} if name == "1" else {"is_fixed": True})
+            for name, layer in module.named_children()
+        ]
+        self.optimizer = torch.optim.SGD(groups, lr=0.1)
+        self.are_heads = [group["name"] == "1" for group in groups]
+        return self.optimizer
+
+    def compute_loss(self, output, batch):
+        groups, rate = self.optimizer.param_groups, 0.01 if batch["features"].max() > 5 else 0.1
+        assert {type(key) for group in groups for key in group} == {str}
+        for index, group in enumerate(self.optimizer.param_groups):
+            if self.kind == "parallel_list" and self.are_heads[index]:
+                group["lr"] = rate
+        for group in self.optimizer.param_groups:
+            if (self.kind == "identity" and group is groups[-1]) or (
+                self.kind == "absent_key" and not group.get("is_fixed")
+            ):
+                group["lr"] = rate
+        return super().compute_loss(output, batch)
+
+
+@pytest.mark.parametrize("kind", ["absent_key", "identity", "parallel_list"])
+def test_rate_of_the_head_that_a_loop_selects_trains(tmp_path, kind):
+    assert_equals_unsplit(start_pipeline(create_job(SelectedRate, kind=kind)), BATCHES, tmp_path)
+
+
 @pytest.mark.parametrize("kind", ["", "named", "decay"])
 def test_rate_that_the_loss_sets_halts_but_replays(kind):
-    pipeline = start_pipeline(create_job(RateFromLoss, kind=kind))
+    pipeline = start_pipeline(create_job(UnselectedRate if kind else RateFromLoss, kind=kind))
     pipeline.run_step(BATCHES[0])
     with pytest.raises(InvalidInputError, match="compute_loss changes 'lr'"):
         pipeline.run_step(BATCHES[1])
@@ -500,11 +616,10 @@ def test_rate_that_the_loss_sets_trains(tmp_path, kind):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last stage lacks the other stages' groups")
-def test_rate_of_groups_that_the_loss_selects_in_all_stages_trains_or_is_refused(tmp_path):
+@pytest.mark.parametrize("kind", ["decayed_only", "named"])
+def test_rate_of_groups_that_the_loss_selects_in_all_stages_trains_or_is_refused(tmp_path, kind):
     with contextlib.suppress(InvalidInputError):
-        assert_equals_unsplit(
-            start_pipeline(create_job(RateFromLoss, kind="decayed_only")), BATCHES, tmp_path
-        )
+        assert_equals_unsplit(start_pipeline(create_job(RateFromLoss, kind=kind)), BATCHES, tmp_path)
 
 
 @pytest.mark.cluster

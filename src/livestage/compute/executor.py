@@ -381,7 +381,9 @@ class TorchStageExecutor:
     def _check_no_accumulator(self, shard: int) -> None:
         """Called after the passes of `shard`. Unless it raises, their results stay."""
         microbatch_count = len(get_shard_microbatches(spec := self.passes.spec, shard))
-        old, new = find_changes(self.built, self._tested_buffers, spec.step > 1, microbatch_count)
+        # An upgraded job must continue with the count of shard 0, which its release accepted.
+        max_call_count = microbatch_count if self.built.config.has_build_fixes else math.inf
+        old, new = find_changes(self.built, self._tested_buffers, spec.step > 1, max_call_count)
         if not old:
             return
         first_old, first_new = find_changes(self.built, self._tested_buffers, is_first_only=True)

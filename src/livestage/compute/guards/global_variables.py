@@ -84,8 +84,8 @@ class GlobalVariables:
         self._module_names = {item.__module__ for item in classes}
         self._module_names |= {name for name in list(sys.modules) if f"{name}.".startswith(prefixes)}
         rebind_imported_functions(self._module_names)
-        self._get_source_index = functools.cache(functools.partial(SourceIndex, self._module_names))
-        self.logged_values = LoggedValues(self._get_source_index)
+        self.get_source_index = functools.cache(functools.partial(SourceIndex, self._module_names))
+        self.logged_values = LoggedValues(self.get_source_index)
         self._graph = _GlobalGraph(self._module_names, self.packages, is_extended)
         self._memoized_functions = {
             path: value
@@ -119,11 +119,11 @@ class GlobalVariables:
 
     def mentions_any(self, names: Collection[str]) -> bool:
         """Return whether the model's source has one of `names`."""
-        return any(map(self._get_source_index().mentions.get, names))
+        return any(map(self.get_source_index().mentions.get, names))
 
     def list_assigning_functions(self, name: str) -> set[str]:
         """Return the names of the functions in the model's source that assign an attribute `name`."""
-        index = self._get_source_index()
+        index = self.get_source_index()
         return {
             function.name
             for node in index.mentions[name]
@@ -192,7 +192,7 @@ class GlobalVariables:
                     f"a step changed the global variable or class attribute {change.path}, which another "
                     "holder could not restore; make it an attribute of a module"
                 )
-            if reader := self._get_source_index().find_passive_reader(change.path.rpartition(".")[2]):
+            if reader := self.get_source_index().find_passive_reader(change.path.rpartition(".")[2]):
                 raise InvalidInputError(
                     f"a step set the global variable or class attribute {change.path}, which {reader}() in "
                     "another stage or holder would not see; make it an attribute of a module"

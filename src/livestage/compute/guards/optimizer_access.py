@@ -1,7 +1,8 @@
 """Finds model code that uses the optimizer outside its step."""
 
+import ast
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from types import FunctionType, MethodType
 from typing import Any
 
@@ -10,6 +11,7 @@ from torch import nn
 
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.guards.reachable_code import list_reachable_code
+from livestage.compute.guards.source_index import SourceIndex, get_name
 from livestage.compute.model import PipelineModel
 from livestage.compute.state.object_graph import ObjectGraph
 from livestage.protocol.errors import InvalidInputError
@@ -66,80 +68,63 @@ def _find_changed_numbers(previous: dict[str, Any], group: dict[str, Any]) -> se
     }
 
 
-def _replace_keys(groups: Sequence[dict[Any, Any]], old_type: type, new_type: type) -> None:
-    for group in groups:
-        items = [(new_type(key) if type(key) is old_type else key, value) for key, value in group.items()]
-        group.clear()
-        group.update(items)
+def _sets_every_group(statement: ast.AST, index: SourceIndex) -> bool:
+    """Return whether `statement` sets an item in every iteration of a loop over `param_groups`.
 
-
-@contextlib.contextmanager
-def _observe_loops(optimizer: object) -> Iterator[set[str]]:
-    """Yield a set. At the exit, it has the numbers that a loop has set in every group, without a selection.
-
-    A lookup of any other key, except `initial_lr`, counts as a selection.
+    Any use of the group, except for the items that the loop sets and `initial_lr`, may be a selection.
     """
-    groups, read_keys, changed_keys = vars(optimizer)["param_groups"], set[str](), set[str]()
-
-    class ObservedKey(str):
-        """A dict calls `__eq__` in each lookup, because the caller's key is another object."""
-
-        __hash__ = str.__hash__
-
-        def __eq__(self, other: object) -> bool:
-            if type(other) is str and str(self) == other:
-                read_keys.add(other)
-            return str.__eq__(self, other)
-
-        def __reduce__(self) -> tuple[Any, ...]:
-            return str, (str(self),)
-
-    class ObservedGroups(list[dict[str, Any]]):
-        def __iter__(self) -> Iterator[dict[str, Any]]:
-            changes = []
-            for group in self[:]:
-                previous = group.copy()
-                yield group
-                changes.append(_find_changed_numbers(previous, group))
-            changed_keys.update(set.intersection(*changes))
-
-        def __reduce__(self) -> tuple[Any, ...]:
-            return list, (self[:],)
-
-    _replace_keys(groups, str, ObservedKey)
-    vars(optimizer)["param_groups"] = observed = ObservedGroups(groups)
-    try:
-        yield changed_keys
-    finally:
-        groups[:] = observed[:]
-        if vars(optimizer)["param_groups"] is observed:
-            vars(optimizer)["param_groups"] = groups
-        _replace_keys(groups, ObservedKey, str)
-    if not read_keys <= {*changed_keys, "initial_lr"}:
-        changed_keys.clear()
+    match index.parents[statement]:
+        case ast.For(target=ast.Name(id=variable), iter=ast.Attribute(attr="param_groups")) as loop:
+            nodes = [node for item in loop.body for node in ast.walk(item)]
+            uses = [
+                index.parents[node] for node in nodes if isinstance(node, ast.Name) and node.id == variable
+            ]
+            items = [use for use in uses if isinstance(use, ast.Subscript)]
+            stores = [item for item in items if isinstance(item.ctx, ast.Store)]
+            keys = {"initial_lr", *(get_name(item.slice) for item in stores)}
+            return (
+                len(items) == len(uses)
+                and any(index.parents[item] is statement for item in stores)
+                and all(get_name(item.slice) in keys for item in items)
+                and not any(isinstance(node, ast.Break | ast.Continue | ast.Return) for node in nodes)
+            )
+    return False
 
 
-def can_loss_list_groups(model: PipelineModel) -> bool:
-    return any("param_groups" in code.co_names for code in list_reachable_code(model.compute_loss))
+def _list_unselected_keys(model: PipelineModel, variables: GlobalVariables, keys: Iterable[str]) -> set[str]:
+    """Return the `keys` that the source of `compute_loss` sets only in loops over all groups."""
+    codes = list_reachable_code(model.compute_loss)
+    if not any("param_groups" in code.co_names for code in codes):
+        return set()
+    lines = {(code.co_name, line) for code in codes for *_, line in code.co_lines()}
+    index = variables.get_source_index()
+
+    def is_unselected(key: str) -> bool:
+        results = [
+            _sets_every_group(index.parents[item], index)
+            for node in index.mentions[key]
+            if isinstance(item := index.parents[node], ast.Subscript)
+            and isinstance(item.ctx, ast.Store)
+            and any((function.name, item.lineno) in lines for function in index.iterate_functions(item))
+        ]
+        return bool(results) and all(results)
+
+    return set(filter(is_unselected, keys))
 
 
 @contextlib.contextmanager
 def refuse_group_changes(
-    groups: Sequence[dict[str, Any]], optimizer: object, observes_loops: bool
+    groups: Sequence[dict[str, Any]], optimizer: object, model: PipelineModel, variables: GlobalVariables
 ) -> Iterator[None]:
     """Refuse a change of all `groups`, unless the loss may use a selector. `optimizer` may be a wrapper."""
     previous = list(map(dict, groups))
-    is_observed = (
-        observes_loops
-        and getattr(optimizer, "__dict__", {}).get("param_groups") is groups
-        and _has_group_selector(groups, optimizer)
-    )
-    with _observe_loops(optimizer) if is_observed else contextlib.nullcontext(set[str]()) as unselected_keys:
-        yield
+    yield
     changes = [_find_changed_numbers(*pair) for pair in zip(previous, groups, strict=False)]
-    for key in sorted(set.intersection(*changes)) if changes else ():
-        if key in unselected_keys or not _has_group_selector(groups, optimizer):
-            raise InvalidInputError(
-                f"compute_loss changes {key!r} of the groups, but each stage has its own optimizer; "
-                "scale the loss instead, or use a scheduler"
-            )
+    keys = set.intersection(*changes) if changes else set()
+    if keys and _has_group_selector(groups, optimizer):
+        keys = _list_unselected_keys(model, variables, keys)
+    if keys:
+        raise InvalidInputError(
+            f"compute_loss changes {min(keys)!r} of the groups, but each stage has its own optimizer; "
+            "scale the loss instead, or use a scheduler"
+        )

@@ -3,6 +3,7 @@
 The last payload of a step names the changed attributes, so this covers branches that the example misses.
 """
 
+import ast
 import dis
 from collections.abc import Collection, Mapping
 
@@ -12,6 +13,7 @@ from torch.utils._pytree import tree_leaves
 
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.guards.reachable_code import list_reachable_code
+from livestage.compute.guards.source_index import SourceIndex, get_name
 from livestage.compute.model import PipelineModel
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.object_graph import (
@@ -52,6 +54,14 @@ def list_shared_input_attributes(model: PipelineModel) -> set[str]:
     return read_names & _list_assigned_names(model.get_inputs)
 
 
+def _may_assign_by_string(name: str, index: SourceIndex) -> bool:
+    """As `setattr` and `vars(self)[name]` do."""
+    uses = (index.parents[node] for node in index.mentions[name] if isinstance(node, ast.Constant))
+    return any(
+        not isinstance(use, ast.Call) or get_name(use.func) not in ("getattr", "hasattr") for use in uses
+    )
+
+
 def list_loss_feedback_attributes(model: PipelineModel, variables: GlobalVariables) -> set[str]:
     """Return the attribute names that `get_inputs` may read, and that only `compute_loss` changes."""
     codes = list_reachable_code(model.get_inputs)
@@ -60,7 +70,12 @@ def list_loss_feedback_attributes(model: PipelineModel, variables: GlobalVariabl
         for function in (model.get_inputs, model.create_optimizer, model.create_scheduler):
             names -= _list_assigned_names(function)
     writers = _BUILDING_FUNCTIONS | {code.co_name for code in list_reachable_code(model.compute_loss)}
-    return {name for name in names if variables.list_assigning_functions(name) <= writers}
+    return {
+        name
+        for name in names
+        if variables.list_assigning_functions(name) <= writers
+        and not _may_assign_by_string(name, variables.get_source_index())
+    }
 
 
 class StaleAttributes:

@@ -198,6 +198,9 @@ class StageState:
         optimizer = self.optimizer.optimizer
         return optimizer is None or not self._config.has_compute_fixes or is_plain_step(optimizer)
 
+    def may_update_run_user_code(self) -> bool:
+        return self.optimizer.scheduler is not None or not self._is_plain_step()
+
     @property
     def has_compute_fixes(self) -> bool:
         return self._config.has_compute_fixes

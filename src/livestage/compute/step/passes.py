@@ -21,7 +21,7 @@ from livestage.compute.guards.generators import seed_generators
 from livestage.compute.guards.global_flags import Flags, use_flags
 from livestage.compute.guards.global_variables import describe_value
 from livestage.compute.guards.host_inputs import HostInputs, RecordedInputs
-from livestage.compute.guards.optimizer_access import can_loss_list_groups, refuse_group_changes
+from livestage.compute.guards.optimizer_access import refuse_group_changes
 from livestage.compute.guards.parameter_writes import ParameterWrites
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.guards.stale_attributes import (
@@ -38,7 +38,7 @@ from livestage.compute.numerics.fast_operators import are_fast_operators_enabled
 from livestage.compute.numerics.threaded_operators import install_threaded_operators
 from livestage.compute.partition.forward_run import RunRules, run_rules
 from livestage.compute.state.attribute_values import DISCARDED
-from livestage.compute.state.object_graph import Change
+from livestage.compute.state.object_graph import MISSING, Change
 from livestage.compute.state.stage_state import MODEL_ROOT, StageState
 from livestage.compute.step.aliases import create_views, merge_aliases
 from livestage.compute.step.batch_edits import BatchEdits
@@ -125,10 +125,6 @@ class BuiltStage:
         return list_shared_input_attributes(self.model) if is_needed else set()
 
     @functools.cached_property
-    def can_loss_list_groups(self) -> bool:
-        return can_loss_list_groups(self.model)
-
-    @functools.cached_property
     def loss_feedback_attributes(self) -> set[str]:
         is_needed = self.is_last and not self.is_first and self.config.has_compute_fixes
         return list_loss_feedback_attributes(self.model, self.state.global_variables) if is_needed else set()
@@ -147,6 +143,25 @@ class _Microbatch:
     """In the last stage, the gradients of `roots`."""
     saved_tensors: list[list[torch.Tensor]] = field(default_factory=list)
     """For each of `StageGradients.direct_blocks`, if the forward pass has run those."""
+
+
+def _list_substitutes(changes: list[Change]) -> list[dict[int, object]]:
+    """Return values by index that replace the discarded ones, if the built values are numbers."""
+    built: dict[int, Any] = {
+        index: getattr(type(item.node.target), item.name or "", None)
+        if item.initial is MISSING
+        else item.initial
+        for index, item in enumerate(changes)
+        if item.value is DISCARDED
+    }
+    if not built or not all(
+        isinstance(value, int | float) and math.isfinite(value) for value in built.values()
+    ):
+        return []
+    return [
+        {index: not value if isinstance(value, bool) else value + offset for index, value in built.items()}
+        for offset in (1, -1, 1000, -1000, 10**9, -(10**9))
+    ]
 
 
 class StepPasses:
@@ -291,13 +306,16 @@ class StepPasses:
             change
             for change in state.attributes.graph.find_changes(state.model_nodes)
             if change.name in stage.loss_feedback_attributes
+            # Each stage's update may call the loss's methods on another instance of their class.
+            and (change.node.target is stage.model or not state.may_update_run_user_code())
             and not state.global_variables.logged_values.contains_attribute(change.name, is_of_layer=False)
         ]
 
-        def describe_inputs(built_values: list[Change]) -> object:
+        def describe_inputs(values: dict[int, object]) -> object:
+            """`values` replace those of `changes`, by index."""
             try:
-                for change in built_values:
-                    change.node.write_value(change.name, change.initial)
+                for index, value in values.items():
+                    changes[index].node.write_value(changes[index].name, value)
                 with state.attributes.track_reads():
                     microbatches = get_shard_microbatches(self.spec, self.shard or 0)
                     return describe_value(list(map(self._repeat_get_inputs, microbatches)))
@@ -309,12 +327,13 @@ class StepPasses:
                 state.restore_version()
                 state.global_variables.discard_changes()
 
-        if (
-            changes
-            and isinstance(stale := describe_inputs(changes), list)
-            and describe_inputs([]) not in (stale, None)
-            and describe_inputs(changes) == stale
-        ):
+        built = {index: change.initial for index, change in enumerate(changes)}
+        if not changes or not isinstance(stale := describe_inputs(built), list):
+            return
+        results = [describe_inputs({})]
+        if results[0] is DISCARDED:
+            results = [describe_inputs(values) for values in _list_substitutes(changes)] or results
+        if any(item not in (stale, None) for item in results) and describe_inputs(built) == stale:
             raise create_stale_read_error(changes[0].path, stage.index, 0)
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
@@ -435,12 +454,10 @@ class StepPasses:
     def _call_loss(self, output: Any, batch: dict[str, torch.Tensor]) -> torch.Tensor:
         inputs = (leaf for item in self._microbatches.values() for leaf in item.inputs if leaf is not None)
         is_checked = self.is_checked and any(leaf.requires_grad for leaf in inputs)
-        optimizer = self._stage.state.optimizer
-        groups = optimizer.groups if is_checked else ()
-        with refuse_group_changes(
-            groups, optimizer.optimizer, is_checked and self._stage.can_loss_list_groups
-        ):
-            return compute_scalar_loss(self._stage.model, output, batch)
+        model, state = self._stage.model, self._stage.state
+        groups = state.optimizer.groups if is_checked else ()
+        with refuse_group_changes(groups, state.optimizer.optimizer, model, state.global_variables):
+            return compute_scalar_loss(model, output, batch)
 
     def _add_weighted_loss(self, microbatch: _Microbatch, weight: float) -> None:
         if weight != 0:  # The mean over no elements is NaN.
