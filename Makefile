@@ -11,6 +11,7 @@ demo: .venv/.installed
 	$(BIN)/livestage demo
 
 # With another seed, each replay within a test process imports PyTorch again.
+# tests/conftest.py removes the variable for the processes that tests start.
 test test-lowest: export PYTHONHASHSEED := 0
 
 # Tests that start clusters assert time limits, so they run after the others, with cores to spare.

@@ -20,6 +20,14 @@ def isolate_user_state(tmp_path_factory):
         yield
 
 
+@pytest.fixture(scope="session", autouse=True)
+def remove_hash_seed():
+    """`make test` sets it for the test processes. Workers and commands must start without, as on a fleet."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+        yield
+
+
 def fail_skip_in_ci(report):
     """A test is skipped only for a missing dependency, which `make test` must have installed."""
     if os.environ.get("CI") == "true" and report.skipped and not hasattr(report, "wasxfail"):

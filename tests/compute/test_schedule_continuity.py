@@ -260,16 +260,25 @@ class FrozenBackbone(Configured):
         return lr_scheduler.ExponentialLR(optimizer, 0.9)
 
 
-@pytest.mark.parametrize("history", ["successor", "resplit", "skipped", "upgrade"])
+@pytest.mark.parametrize(
+    "history",
+    [
+        *("successor", "resplit", "skipped", "upgrade"),
+        pytest.param(
+            "skipped_before_upgrade",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the image has no count"),
+        ),
+    ],
+)
 def test_unfrozen_stage_joins_the_schedule_of_the_others(tmp_path, history):
     stage_count = 1 if history == "resplit" else 2
-    job = create_configured_job(FrozenBackbone, stage_count, history == "upgrade", is_frozen=True)
+    job = create_configured_job(FrozenBackbone, stage_count, "upgrade" in history, is_frozen=True)
     run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))
-    if history == "skipped":
+    if "skipped" in history:
         pipeline.run_step(FIRST_BATCHES[0], is_skipped=True)
-    elif history == "upgrade":
+    if "upgrade" in history:
         update_pipeline(pipeline, 1, LegacyRevision(0, {}))
-    else:
+    if history in ("successor", "resplit"):
         pipeline = start_successor(tmp_path, pipeline, model=FrozenBackbone)
         pipeline.step = 0
     run_steps(LATER_BATCHES, pipeline)

@@ -10,12 +10,19 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
 
-from livestage.compute.manifest import build_manifest
+from livestage.cli import main as entry_point
+from livestage.compute.manifest import build_manifest, build_revised_manifest, find_refusal
+from livestage.compute.pretrained import export_pretrained
 from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
+from livestage.feed.model_updates import check_model_code
+from livestage.protocol import hash_seed
 from livestage.protocol.config_files import save_config
+from livestage.protocol.errors import InvalidInputError
+from livestage.storage.snapshots import write_snapshot
 from tests.commands import run_command
 from tests.compute.components import Dense
+from tests.compute.pipeline import LocalPipeline
 from tests.known_bugs.split_models import Sequence
 from tests.known_bugs.test_split_models import create_job
 
@@ -36,18 +43,84 @@ def compute_initial_digest(manifest):
             return executor.initialize()
 
 
-@pytest.mark.parametrize("has_compute_version", [True, False])
-def test_executors_share_a_hash_seed_unless_the_job_is_of_an_earlier_release(
-    monkeypatch, has_compute_version
-):
-    """The environment can then select the order with which that release computed its log."""
-    manifest, digests = build_manifest(create_job(HashedWeights)), set()
-    if not has_compute_version:
-        manifest = replace(manifest, config=replace(manifest.config, compute_version=UNSET))
-    for seed in ("1", "2"):
-        monkeypatch.setenv("PYTHONHASHSEED", seed)
+def set_startup_seed(monkeypatch, seed):
+    monkeypatch.setenv("PYTHONHASHSEED", seed)
+    monkeypatch.setattr(hash_seed, "_STARTUP_VALUE", seed)
+
+
+def create_manifest(monkeypatch, seed, origin="new"):
+    set_startup_seed(monkeypatch, seed)
+    manifest = build_manifest(create_job(HashedWeights))
+    if origin == "new":
+        return manifest
+    fingerprint = {name: value for name, value in manifest.fingerprint.items() if name != "PYTHONHASHSEED"}
+    config = replace(manifest.config, compute_version=UNSET) if origin == "legacy" else manifest.config
+    return replace(manifest, config=config, fingerprint=fingerprint)
+
+
+def count_initial_digests(monkeypatch, manifest, worker_seeds):
+    digests = set()
+    for seed in worker_seeds:
+        set_startup_seed(monkeypatch, seed)
         digests.add(compute_initial_digest(manifest))
-    assert len(digests) == (1 if has_compute_version else 2)
+    return len(digests)
+
+
+@pytest.mark.parametrize(
+    ("origin", "seeds", "digest_count"),
+    [
+        ("new", ("", "1", "2"), 1),
+        ("upgraded", ("0", "", "random"), 1),
+        ("upgraded", ("1", "2"), 2),
+        ("legacy", ("1", "2"), 2),
+    ],
+)
+def test_executors_have_the_hash_seed_of_the_job_or_else_of_the_operator(
+    monkeypatch, origin, seeds, digest_count
+):
+    """The operator's seed selects the order with which an earlier release trained, also after an upgrade."""
+    manifest = create_manifest(monkeypatch, "42", origin)
+    assert count_initial_digests(monkeypatch, manifest, seeds) == digest_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release recorded no seed")
+def test_workers_of_an_upgraded_job_with_different_hash_seeds_agree(monkeypatch):
+    assert count_initial_digests(monkeypatch, create_manifest(monkeypatch, "1", "upgraded"), ("1", "2")) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export records no seed")
+def test_successor_keeps_the_hash_seed(monkeypatch, tmp_path):
+    set_startup_seed(monkeypatch, "42")
+    executors = LocalPipeline(job := create_job(HashedWeights)).executors
+    write_snapshot(path := tmp_path / "weights.safetensors", 0, [item.capture() for item in executors])
+    set_startup_seed(monkeypatch, "")
+    assert build_manifest(replace(job, initial_snapshot=str(path))).fingerprint["PYTHONHASHSEED"] == "42"
+
+
+@pytest.mark.parametrize(("origin", "expected"), [("new", "42"), ("upgraded", None)])
+def test_update_changes_no_hash_seed(monkeypatch, origin, expected):
+    manifest = create_manifest(monkeypatch, "42", origin)
+    revised = build_revised_manifest(manifest, manifest.config)
+    assert revised.fingerprint.get("PYTHONHASHSEED") == expected
+
+
+def test_command_with_another_hash_seed_is_refused(monkeypatch, tmp_path):
+    manifest = create_manifest(monkeypatch, "42")
+    set_startup_seed(monkeypatch, "")
+    assert find_refusal(manifest) == "PYTHONHASHSEED is 0, but the job has 42"
+    for command in (
+        partial(check_model_code, manifest),
+        partial(build_revised_manifest, manifest, manifest.config),
+        partial(export_pretrained, manifest, tmp_path / "pretrained", lambda path: 0),
+    ):
+        with pytest.raises(InvalidInputError, match="run this command with PYTHONHASHSEED=42"):
+            command()
+
+
+def test_model_that_assigns_the_variable_changes_no_hash_seed(monkeypatch):
+    set_startup_seed(monkeypatch, "")
+    monkeypatch.setenv("PYTHONHASHSEED", "42")
+    assert build_manifest(create_job(HashedWeights)).fingerprint["PYTHONHASHSEED"] == "0"
 
 
 class FixedSeedOnly(HashedWeights):
@@ -61,3 +134,15 @@ def test_command_builds_the_stages_with_the_hash_seed_of_the_executors(tmp_path)
     run_command(
         "check", path, env={name: item for name, item in os.environ.items() if name != "PYTHONHASHSEED"}
     )
+
+
+@pytest.mark.parametrize("command", ["feed", "evaluate", "export", "forecast", "validate"])
+def test_command_that_builds_batches_restarts_with_the_hash_seed(monkeypatch, command):
+    set_startup_seed(monkeypatch, "")
+    monkeypatch.setattr(sys, "argv", ["livestage", command, "--help"])
+    monkeypatch.setattr(
+        os, "execve", lambda _path, _arguments, variables: sys.exit(variables["PYTHONHASHSEED"])
+    )
+    with pytest.raises(SystemExit) as error:
+        entry_point.main()
+    assert error.value.code == "0"

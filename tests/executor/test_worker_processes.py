@@ -40,6 +40,8 @@ def test_worker_has_no_pytorch_and_its_children_survive_a_drain_but_not_its_deat
                 pids = list_descendants(worker.pid)
                 maps = [Path(f"/proc/{pid}/maps").read_text() for pid in (worker.pid, *pids)]
                 assert ["libtorch" in text for text in maps] == [False, True, True]
+                environments = [Path(f"/proc/{pid}/environ").read_bytes() for pid in (worker.pid, *pids)]
+                assert [b"PYTHONHASHSEED=" in item for item in environments] == [False, True, True]
                 os.killpg(worker.pid, signal.SIGTERM)
                 for pid in pids:
                     os.kill(pid, signal.SIGINT)

@@ -68,6 +68,10 @@ _MODEL_COMMANDS = (
     "check",
     "cluster",
     "demo",
+    "evaluate",
+    "export",
+    "feed",
+    "forecast",
     "init",
     "log",
     "recover",
@@ -75,8 +79,9 @@ _MODEL_COMMANDS = (
     "rollback",
     "scenario",
     "update",
+    "validate",
 )
-"""These build stages, or fork the processes that do."""
+"""These run model code, or fork the processes that do."""
 
 
 def format_help() -> str:

@@ -28,6 +28,7 @@ from livestage.compute.sources import compute_code_digest as compute_code_digest
 from livestage.compute.state.initial_weights import resolve_build_version
 from livestage.compute.step.losses import UnsplittableError
 from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.hash_seed import HASH_SEED_VARIABLE, check_hash_seed, get_process_hash_seed
 from livestage.protocol.job import COMPUTE_VERSION, JobConfig, JobManifest
 from livestage.protocol.releases import is_of_first_release, resolve_import_seeds
 from livestage.protocol.revisions import FIXED_JOB_KEYS, check_fixed_values, describe_legacy_revision
@@ -51,7 +52,12 @@ def build_manifest(config: JobConfig, on_stage: Callable[[int], None] | None = N
     manifest = _build_tested_manifest(config, on_stage, is_new_job=True)
     with report_model_errors("the successor's constants"):
         check_import_seeds_known(manifest.config)
-    return manifest
+    return _record_hash_seed(manifest) if config.has_build_fixes else manifest
+
+
+def _record_hash_seed(manifest: JobManifest) -> JobManifest:
+    fingerprint = manifest.fingerprint | {HASH_SEED_VARIABLE: get_process_hash_seed()}
+    return msgspec.structs.replace(manifest, fingerprint=fingerprint)
 
 
 def _build_tested_manifest(
@@ -122,6 +128,7 @@ def build_revised_manifest(
 
     `export_state` is `StoredState.export`.
     """
+    check_hash_seed(current.fingerprint)
     old, replace = current.config, msgspec.structs.replace
     inherited = [
         key
@@ -135,6 +142,8 @@ def build_revised_manifest(
     check_fixed_values(old, config, FIXED_JOB_KEYS)
     trial_config = replace(config, initial_snapshot=None, training_mode=config.training_mode is True)
     manifest = _build_tested_manifest(trial_config, on_stage)
+    if HASH_SEED_VARIABLE in current.fingerprint:
+        manifest = _record_hash_seed(manifest)
     has_same_code = (config.model, manifest.fingerprint) == (old.model, current.fingerprint)
     revision = (current.revision or 0) + 1
     stored = None if has_same_code else StoredState(functools.cache(export_state), revision)
@@ -221,6 +230,8 @@ def find_fingerprint_differences(manifest: JobManifest) -> str | None:
     importlib.import_module("torch._dynamo")
     if manifest.numerics_profile != NUMERICS_PROFILE:
         return f"numerics profile is {NUMERICS_PROFILE}, but the job uses {manifest.numerics_profile}"
+    if HASH_SEED_VARIABLE in manifest.fingerprint:
+        actual[HASH_SEED_VARIABLE] = get_process_hash_seed()
     return _describe_differences(dict.fromkeys(manifest.fingerprint, "absent") | actual, manifest)
 
 

@@ -17,6 +17,7 @@ from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.partition.untying import assign_parameter, group_equal_tensors, list_tied_names
 from livestage.compute.sources import MODEL_CODE_PROBE, compute_code_digest
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.hash_seed import check_hash_seed
 from livestage.protocol.job import JobManifest
 from livestage.storage.files import sync_paths
 from livestage.storage.snapshots import SnapshotReader
@@ -95,6 +96,7 @@ def export_pretrained(
     manifest: JobManifest, output_directory: Path, export_weights: Callable[[Path], int]
 ) -> int:
     """Write what `save_pretrained` does. `export_weights` writes a snapshot, and returns its step."""
+    check_hash_seed(manifest.fingerprint)
     config, root, prefix = manifest.config, None, ""
     if isinstance(model := load_model(config), ModuleModel):
         module = build_partial_module(

@@ -17,10 +17,11 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from livestage.executor.channel import create_socket_pair
-from livestage.executor.hash_seed import HASH_SEED_VARIABLES, has_fixed_hash_seed
+from livestage.executor.hash_seed import has_hash_seed
 from livestage.executor.lifetime import DRAIN_SIGNALS, describe_exit_code, fork_child
 from livestage.executor.messages import PING
 from livestage.protocol.errors import LivestageError
+from livestage.protocol.hash_seed import HASH_SEED_VARIABLE, get_job_hash_seed
 from livestage.protocol.job import COMPUTE_VERSION, JobConfig, JobManifest
 from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS
 from livestage.storage.memory import create_memory_file
@@ -80,7 +81,7 @@ class ExecutorTemplate:
         self._parent_thread = ThreadPoolExecutor(1, "template-parent")
         self._control, child_control = create_socket_pair()
         should_fork = should_fork and find_other_interpreter(manifest.config) is None
-        should_fork = should_fork and (has_fixed_hash_seed() or not manifest.config.has_compute_fixes)
+        should_fork = should_fork and has_hash_seed(get_job_hash_seed(manifest.fingerprint))
         with child_control:
             self.pid = (self._fork_process if should_fork else self._spawn_process)(child_control)
 
@@ -183,10 +184,7 @@ class ExecutorTemplate:
     def _spawn_process(self, child_control: socket.socket) -> int:
         arguments = map(str, (os.getpid(), _CONTROL_DESCRIPTOR, self._core_count))
         interpreter = find_other_interpreter(self._manifest.config)
-        # An earlier release's log can need the seed that the operator sets.
-        environment = dict(os.environ) | (
-            HASH_SEED_VARIABLES if self._manifest.config.has_compute_fixes else {}
-        )
+        environment = os.environ | {HASH_SEED_VARIABLE: get_job_hash_seed(self._manifest.fingerprint)}
         if interpreter is None:
             interpreter, environment["PYTHONPATH"] = sys.executable, os.pathsep.join(sys.path)
         elif not os.access(interpreter, os.X_OK):

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Mapping
 
 from livestage.feed.batchers import Batcher
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.hash_seed import check_hash_seed
 from livestage.protocol.job import JobConfig, JobManifest
 
 
@@ -20,6 +21,7 @@ def check_model_code(manifest: JobManifest, earlier: JobManifest | None = None) 
     """
     if (model := manifest.config.model).startswith("livestage."):
         return
+    check_hash_seed(manifest.fingerprint)
     # These import PyTorch, which the built-in forecaster's feed avoids.
     from livestage.compute import sources
     from livestage.compute.manifest import LIBRARY_PROBE_PREFIX

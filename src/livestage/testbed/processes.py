@@ -15,8 +15,8 @@ from pathlib import Path
 
 import msgspec
 
-from livestage.executor.hash_seed import HASH_SEED_VARIABLES
 from livestage.protocol.errors import LivestageError
+from livestage.protocol.hash_seed import HASH_SEED_VARIABLE, get_process_hash_seed
 from livestage.testbed import linux
 from livestage.testbed.fork_server import Exited, Spawned, SpawnRequest
 
@@ -88,7 +88,7 @@ class ProcessLauncher:
                 stdin=server_socket.fileno(),
                 stdout=log_file,
                 stderr=log_file,
-                env=HASH_SEED_VARIABLES | os.environ | variables,
+                env=os.environ | variables | {HASH_SEED_VARIABLE: get_process_hash_seed()},
                 start_new_session=True,
             )
         self._socket = own_socket
