@@ -662,6 +662,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An error advised `--id-column` for a column of clock times](bugs/id-advice-for-clock-column.md)
 - [A part in a shared `olddir` fits two writers (not changed)](bugs/shared-olddir-part-is-ambiguous.md)
 - [A site's zone or a busy hour changed the time of a row](bugs/descriptive-column-changes-time.md)
+- [An upgraded feed averaged new rows with rows that had shifted times](bugs/upgraded-feed-mixes-shifted-times.md)
+- [One file with `DDMMYY` dates stopped a directory's feed permanently](bugs/refused-dates-stop-feed.md)
+- [`local_date,time_utc,sunrise` took its clock time from `sunrise`](bugs/sunrise-precedes-clock-column.md)
+- [A feed of an unreleased build stops at an upgrade (open)](bugs/version-5-log-has-other-time-rules.md)
 - [A successor from weights without metadata accepts the old feed (open)](bugs/resized-successor-accepts-old-feed.md)
 - [Monthly forecasts kept the last day of February](bugs/forecast-day-of-month.md)
 - [`forecast` wrote past times after rows without a value](bugs/forecast-ignores-trailing-gap.md)

@@ -52,6 +52,12 @@ def test_date_takes_the_clock_time_of_its_own_zone(tmp_path, header):
     assert series.values.tolist() == list(map(compute_traffic, range(100)))
 
 
+def test_column_named_like_a_clock_precedes_other_clock_times_in_any_zone(tmp_path):
+    cells = [format_time(i, 3600, "%Y-%m-%d,%H:%M,05:12") for i in range(100)]
+    (series,) = load_series(write_times(tmp_path, "local_date,time_utc,sunrise", cells))
+    assert series.values.tolist() == list(map(compute_traffic, range(100)))
+
+
 @pytest.mark.parametrize("failed_indices", [[0], [50], [50, 51], [99]])
 def test_failed_poll_in_an_unsigned_field_is_a_gap(tmp_path, failed_indices):
     rows = [

@@ -1,12 +1,11 @@
-"""Open bugs in the conversion of times. Each test also passes without its trigger."""
+"""Bugs in the conversion of times. The test of an open one also passes without its trigger."""
 
-import contextlib
 from datetime import date, datetime, timedelta
 
 import numpy as np
 import pytest
 
-from livestage.feed import sources
+from livestage.feed import read_log, sources
 from livestage.feed.csv_reader import time_columns, times
 from livestage.forecasting import time_scales
 from livestage.forecasting.dataset import load_series
@@ -94,7 +93,7 @@ def test_plain_date_takes_the_clock_time_that_changes_with_it(tmp_path, has_trig
     assert series.values.tolist() == list(map(compute_traffic, range(100)))
 
 
-@parametrize_trigger("the refused series stays in the read log", InvalidInputError)
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_feed_continues_after_a_file_with_refused_dates_is_removed(tmp_path, has_trigger):
     spool, cluster = tmp_path / "spool", FakeCluster()
     spool.mkdir()
@@ -106,7 +105,7 @@ def test_feed_continues_after_a_file_with_refused_dates_is_removed(tmp_path, has
         feed_source(sources.open_source(spool), cluster, [tmp_path / "log"], job=JOB, rows_per_batch=10)
 
     run_feed("a", "%Y-%m-%d")
-    with contextlib.suppress(InvalidInputError):
+    with pytest.raises(InvalidInputError, match=r"b0\.csv"):
         run_feed("b", "%d%m%y" if has_trigger else "2024-13-%d")
     (spool / "b0.csv").unlink()
     for name in "cdefghijklmn":
@@ -114,14 +113,88 @@ def test_feed_continues_after_a_file_with_refused_dates_is_removed(tmp_path, has
     assert len(cluster.batches) >= 88 + 12 * 3
 
 
+def test_acknowledged_rows_with_refused_dates_do_not_stop_other_series(tmp_path, monkeypatch):
+    (spool := tmp_path / "spool").mkdir()
+    cluster = FakeCluster()
+
+    def run_feed(name, pattern):
+        rows = [(format_time(i, 86_400, pattern), compute_traffic(i) + ord(name)) for i in range(60)]
+        write_table(spool / f"{name}.csv", "date,load", rows)
+        return feed_source(
+            sources.open_source(spool), cluster, [tmp_path / "log"], job=JOB, rows_per_batch=10
+        )
+
+    with monkeypatch.context() as patch:  # Release 5548648 reads the dates as an index.
+        patch.setattr(read_log, "READ_LOG_FORMAT_VERSION", 3)
+        patch.setattr(time_scales, "convert_date_numbers", lambda *arguments: None)
+        run_feed("a", "%Y-%m-%d")
+        run_feed("b", "%d%m%y")
+    batch_count = len(cluster.batches)
+    _, notices = run_feed("c", "%Y-%m-%d")
+    assert len(cluster.batches) == batch_count + 6
+    assert "series that are not used, since their dates may end with the year: b/load" in notices
+
+
+def feed_with_zone_column(path, cluster, rows, version):
+    """Feed as release 5548648 does, which applies the zone column and writes a read log of version 3."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(time_columns, "_has_offset", lambda title: False)
+        patch.setattr(read_log, "READ_LOG_FORMAT_VERSION", version)
+        feed_rows(path, cluster, rows)
+
+
+@pytest.mark.parametrize(
+    ("title", "zone", "first_value"),
+    [
+        ("Time (UTC)", "America/New_York", 1200),
+        ("Time (UTC)", "Asia/Tokyo", 1200),
+        ("Time (UTC)", "UTC", 1000),
+        ("time", "America/New_York", 1000),
+    ],
+)
+def test_upgraded_feed_with_a_zone_column_averages_no_rows(tmp_path, title, zone, first_value):
+    path, cluster = write_table(tmp_path / "a.csv", f"{title},timezone,load", []), FakeCluster()
+    rows = [(format_time(i), zone, 1000 + i) for i in range(300)]
+    feed_with_zone_column(path, cluster, rows[:200], version=3)
+    for part in ([], rows[200:205]):
+        append_text(path, format_rows(part))
+        batcher, _ = feed_source(
+            sources.FileSource(path), cluster, [tmp_path / "log"], job=JOB, rows_per_batch=1
+        )
+        batcher.check_usable(path.name)
+    series = feed_rows(path, cluster, rows[205:])
+    assert series.values.tolist() == list(range(first_value, 1300))
+    assert series.slot_count == len(series.values)
+
+
 @parametrize_trigger("the retained observations keep the site's offset")
-def test_upgraded_feed_with_a_zone_column_averages_no_rows(tmp_path, monkeypatch, has_trigger):
+def test_read_log_of_version_5_with_a_zone_column_averages_no_rows(tmp_path, has_trigger):
     path, cluster = write_table(tmp_path / "a.csv", "Time (UTC),timezone,load", []), FakeCluster()
     rows = [(format_time(i), "America/New_York" if has_trigger else "UTC", 1000 + i) for i in range(300)]
-    with monkeypatch.context() as patch:  # Release 5548648 applies the zone column.
+    feed_with_zone_column(path, cluster, rows[:200], version=5)
+    assert not (np.diff(feed_rows(path, cluster, rows[200:]).values) - 1).any()
+
+
+@parametrize_trigger("the unsubmitted rows of a removed file cannot be parsed again")
+def test_upgraded_feed_averages_no_rows_of_a_removed_file(tmp_path, monkeypatch, has_trigger):
+    (spool := tmp_path / "spool").mkdir()
+    cluster = FakeCluster()
+
+    def run_feed(name, indices):
+        rows = [(format_time(i), "x", "America/New_York", 1000 + i) for i in indices]
+        write_table(spool / name, "Time (UTC),cell,timezone,load", rows)
+        return feed_source(
+            sources.open_source(spool), cluster, [tmp_path / "log"], job=JOB, rows_per_batch=10
+        )
+
+    with monkeypatch.context() as patch:
         patch.setattr(time_columns, "_has_offset", lambda title: False)
-        feed_rows(path, cluster, rows[:200])
-    assert np.array_equal(feed_rows(path, cluster, rows[200:]).values, np.arange(1000, 1300))
+        patch.setattr(read_log, "READ_LOG_FORMAT_VERSION", 3)
+        run_feed("a.csv", range(203 if has_trigger else 200))
+    (spool / "a.csv").unlink()
+    batcher, _ = run_feed("b.csv", range(203, 300))
+    (key,) = batcher._dataset.store.trainable_keys
+    assert (np.diff(batcher._dataset.get_series(key).values) == 1).all()
 
 
 @parametrize_trigger("the read log does not record the rules for times", sources.SourceChangedError)

@@ -50,8 +50,14 @@ class Batcher(abc.ABC):
         self.may_columns_differ = False
         """The job had another model earlier, whose files may have other columns."""
 
-    def inspect_rows(self, rows: Rows) -> None:  # noqa: B027
-        """Check all rows of one read, before `add_rows` takes the first of them."""
+    def inspect_rows(self, rows: Rows, is_replay: bool = False) -> None:  # noqa: B027
+        """Check all rows of one read, before `add_rows` takes the first of them.
+
+        With `is_replay`, the first of them are in an acknowledged batch.
+        """
+
+    def discard_shifted_rows(self, headers: Iterable[Header]) -> None:  # noqa: B027
+        """Discard the retained rows whose times the legacy rules for `headers` have shifted."""
 
     def add_rows(self, rows: Rows) -> tuple[int, bool]:
         """Take `rows` up to the end of a batch. Return their number, and whether the batch is complete."""

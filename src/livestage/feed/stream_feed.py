@@ -135,13 +135,13 @@ class StreamFeed:
             f"{error}. If the batch's rows from a removed file are the cause, pass --discard-removed"
         ) from error
 
-    def _fill_batch(self) -> bool:
+    def _fill_batch(self, is_replay: bool = False) -> bool:
         """Move rows from the queue to the batcher until a batch is complete. Return whether one is."""
         while self._queue:
             entry = self._queue.popleft()
             self._batch_entries.append(entry)
             if entry is not self._inspected_entry:
-                self.batcher.inspect_rows(entry.rows)
+                self.batcher.inspect_rows(entry.rows, is_replay)
             row_count, is_complete = self.batcher.add_rows(entry.rows)
             if row_count < len(entry.rows):
                 self._batch_entries[-1] = entry._replace(rows=entry.rows[:row_count])
@@ -192,11 +192,15 @@ class StreamFeed:
         if checkpoint.sequence:
             batcher.restore_state(checkpoint.batcher_state)
         sequence = checkpoint.sequence
-        while sequence < last_sequence and self._fill_batch():
+        while sequence < last_sequence and self._fill_batch(is_replay=True):
             sequence += 1
         batcher.rows_per_batch = rows_per_batch
         self._batch_entries.clear()
         self._submitter.skip_batches(sequence)
+        if is_legacy:
+            batcher.discard_shifted_rows(
+                filter(None, (p.get_header() for p in self._table.positions.values()))
+            )
         has_new_file_ids = (
             checkpoint.sequence > 0
             and FILE_COLUMN in set(batcher.options.id_columns) - set(checkpoint.options.id_columns)

@@ -52,12 +52,20 @@ class WindowBatcher(Batcher):
         self._model_options = model_options
         self._seed = seed
         self._dataset = SeriesDataset(options, notices, MAX_RETAINED_OBSERVATIONS)
+        self._was_trainable = False
+        """In an earlier run. After `discard_shifted_rows`, a feed may have to wait for a trainable series."""
 
     def copy_model(self, other: Self) -> None:
         self._model_options = other._model_options
 
-    def inspect_rows(self, rows: Rows) -> None:
-        self._dataset.inspect_rows([rows])
+    def inspect_rows(self, rows: Rows, is_replay: bool = False) -> None:
+        preview = self._dataset.inspect_rows([rows])
+        if not is_replay:
+            self._dataset.check_date_numbers(preview, rows.source_name)
+
+    def discard_shifted_rows(self, headers: Iterable[Header]) -> None:
+        self._was_trainable |= bool(self._dataset.store.trainable_keys)
+        self._dataset.discard_shifted_series(headers)
 
     def restore_batch(self, parts: Sequence[Rows]) -> None:
         self._dataset.decide_attributes(parts)
@@ -70,10 +78,12 @@ class WindowBatcher(Batcher):
         return row_count, is_complete and bool(self._dataset.store.trainable_keys)
 
     def add_file_ids(self, file_names: Iterable[str]) -> bool:
+        self._was_trainable = False
         return self._dataset.add_file_ids(file_names)
 
     def check_usable(self, source_name: str) -> None:
-        self._dataset.store.check_trainable(source_name)
+        if not self._was_trainable:
+            self._dataset.store.check_trainable(source_name)
         super().check_usable(source_name)
 
     def report_unused_data(self) -> None:
@@ -125,6 +135,7 @@ class WindowBatcher(Batcher):
         return self._dataset.export_series()
 
     def _import_rows(self, encoded: msgspec.Raw) -> None:
+        self._was_trainable = True
         self._dataset.import_series(
             msgspec.json.decode(encoded, type=StoredSeries | list[StoredObservations])
         )

@@ -6,13 +6,13 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from livestage.feed.csv_reader.cells import Column
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
-from livestage.feed.csv_reader.time_columns import is_clock_name
+from livestage.feed.csv_reader.time_columns import find_shifting_zone_indices, is_clock_name
 from livestage.feed.notices import Notices
 from livestage.feed.source_reader import read_all_rows
 from livestage.feed.sources import Source, open_source
@@ -27,6 +27,7 @@ from livestage.forecasting.classification import (
     create_wrap_error,
     get_metric_name,
 )
+from livestage.forecasting.date_numbers import AmbiguousDateNumberError, may_be_date_numbers
 from livestage.forecasting.hidden_ids import (
     STATE_NAME,
     ColumnSample,
@@ -45,7 +46,7 @@ from livestage.forecasting.series_store import (
     StoredObservations,
     split_observations,
 )
-from livestage.forecasting.time_scales import SECONDS_PER_DAY
+from livestage.forecasting.time_scales import SECONDS_PER_DAY, infer_time_scale
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 from livestage.protocol.errors import InvalidInputError
 
@@ -61,6 +62,7 @@ class SeriesDataset:
     ) -> None:
         self._create_store = partial(SeriesStore, options, notices, max_observation_count)
         self.store = self._create_store()
+        self._max_observation_count = max_observation_count
         self._options = options
         self._notices = notices
         self._classifier = ColumnClassifier(options, notices)
@@ -68,8 +70,7 @@ class SeriesDataset:
         """All rows while no series is trainable. They are grouped again if an attribute becomes an id."""
 
     def select_columns(self, source_name: str, header: Header) -> list[Column]:
-        attribute_names = {name for name, is_id in self._classifier.roles.is_id.items() if not is_id}
-        columns, unused_names = choose_series_columns(header, self._options, attribute_names)
+        columns, unused_names = self._choose_columns(header)
         if unused_names:
             message = f"these columns are neither the time, an id nor a value: {', '.join(unused_names)}"
             self._notices.report_once(f"{source_name}: {message}", message)
@@ -141,6 +142,20 @@ class SeriesDataset:
         self._classifier.report_roles()
         return preview
 
+    def check_date_numbers(self, preview: SeriesStore, source_name: str) -> None:
+        """Raise `InvalidInputError` if the rows of `preview` give a series dates that are refused."""
+        for identifier, group in preview.groups.items():
+            for name, item in group.items():
+                if item.role != Role.VALUE or item.has_dates or not may_be_date_numbers(np.array(item.times)):
+                    continue
+                old = self.store.groups.get(identifier, {}).get(name)
+                times = np.append(old.times if old else [], item.times)[-(self._max_observation_count or 0) :]
+                if len(times) >= MIN_OBSERVATION_COUNT:
+                    try:
+                        infer_time_scale(item.time_column, times, False, self._options.date_order)
+                    except AmbiguousDateNumberError as error:
+                        raise InvalidInputError(f"{source_name}: {error}") from error
+
     def decide_attributes(self, parts: Sequence[Rows]) -> SeriesStore:
         """Make an id of each undecided attribute without which slots repeat. Return a store of `parts`."""
         is_id = self._classifier.roles.is_id
@@ -170,7 +185,15 @@ class SeriesDataset:
             self._initial_rows.append(rows)
 
     def get_series(self, key: SeriesKey) -> Series:
-        series = self.store.get_series(key, self._classifier.roles)
+        """A streaming feed cannot take back acknowledged rows, so a series that is unusable has no slots."""
+        try:
+            series = self.store.get_series(key, self._classifier.roles)
+        except AmbiguousDateNumberError:
+            name = "/".join(key)
+            self._notices.report_names(
+                "series that are not used, since their dates may end with the year", [name]
+            )
+            return Series(name, np.empty(0, np.int64), np.empty(0), None)
         if key not in self._classifier.roles.wrapping_keys:
             return series
         self._notices.report_names(
@@ -201,6 +224,42 @@ class SeriesDataset:
         for observations in split_observations(stored, file_names, self._notices):
             self.store.restore_series(observations)
         return True
+
+    def discard_shifted_series(self, headers: Iterable[Header]) -> None:
+        """Discard the observations whose times an earlier release shifted by a zone that is now ignored.
+
+        They would share slots with later rows, and cannot be corrected, since the read log lacks their zones.
+        """
+        time_columns = set(filter(None, map(self._find_shifted_time_column, headers)))
+        if not time_columns:
+            return
+        stored, self.store = self.store.export_observations(), self._create_store()
+        for item in stored:
+            if item.time_column not in time_columns:
+                self.store.restore_series(item)
+        self._notices.report_names(
+            "series whose fed rows are no longer drawn, since an earlier release shifted their times",
+            ["/".join(i.key) for i in stored if i.time_column in time_columns and i.role == Role.VALUE],
+        )
+
+    def _choose_columns(self, header: Header) -> tuple[list[Column], list[str]]:
+        attribute_names = {name for name, is_id in self._classifier.roles.is_id.items() if not is_id}
+        return choose_series_columns(header, self._options, attribute_names)
+
+    def _find_shifted_time_column(self, header: Header) -> str | None:
+        if not (zone_indices := find_shifting_zone_indices(header)):
+            return None
+        try:
+            old, new = (
+                next(column for column in columns if column.role == Role.TIME)
+                for columns in (
+                    self._choose_columns(structs.replace(header, is_legacy=is_legacy))[0]
+                    for is_legacy in (True, False)
+                )
+            )
+        except InvalidInputError:
+            return None  # The reader refuses later rows with this header.
+        return old.name if zone_indices & (set(old.indices) - set(new.indices)) else None
 
     def _record_attributes(self, parts: Sequence[Rows]) -> None:
         for name in (name for rows in parts for name in rows.list_names(Role.ATTRIBUTE)):

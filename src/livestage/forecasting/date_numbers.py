@@ -20,12 +20,23 @@ _DIVISORS = {
 """Of the year, the month and the day."""
 
 
+class AmbiguousDateNumberError(InvalidInputError):
+    """The times of a series may be DDMMYY or MMDDYY."""
+
+
+def may_be_date_numbers(numbers: FloatArray) -> bool:
+    """If false, `convert_date_numbers` returns `None` for every series that includes `numbers`."""
+    return bool(0 < numbers.min() <= numbers.max() < 1_000_000) and any(
+        _convert_to_days(numbers, order) is not None for order in DateOrder
+    )
+
+
 def convert_date_numbers(
     time_column: str, numbers: FloatArray, order: DateOrder | None, may_be_weeks: bool
 ) -> FloatArray | None:
     """Return the days since 1970 if `numbers`, in the order of their rows, are YYMMDD, and otherwise `None`.
 
-    Raises `InvalidInputError` if they may be DDMMYY or MMDDYY, which do not sort by time.
+    Raises `AmbiguousDateNumberError` if they may be DDMMYY or MMDDYY, which do not sort by time.
     """
     if not (numbers.min() > 0 and 10_000 < numbers.max() < 1_000_000) or (numbers % 1).any():
         return None
@@ -48,7 +59,7 @@ def convert_date_numbers(
             return readings[DateOrder.YEAR_FIRST]
     elif all(np.abs(np.diff(days)).mean() > MAX_MEAN_STEP_DAYS for days in readings.values()):
         return None
-    raise InvalidInputError(
+    raise AmbiguousDateNumberError(
         f"column {time_column!r}: {numbers[0]:06.0f} may be a date that ends with its year; write the dates "
         "as 2024-01-31 or 20240131. If they start with the year, pass --date-order ymd"
     )

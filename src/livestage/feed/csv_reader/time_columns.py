@@ -3,6 +3,7 @@
 import re
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from datetime import timedelta
 from functools import partial
 
 from livestage.feed.csv_reader.cells import ANY_TEXT, Column, ColumnKind
@@ -112,6 +113,17 @@ def _has_offset(title: str) -> bool:
     )
 
 
+def find_shifting_zone_indices(header: Header) -> set[int]:
+    """Return the indices of the zone columns whose first cells include a zone other than UTC."""
+    return {
+        index
+        for index, name in enumerate(header.names)
+        if _ZONE_NAME.fullmatch(name)
+        for zone in map(find_zone, get_sample_cells(header, index))
+        if zone is not None and zone.utcoffset(None) != timedelta(0)
+    }
+
+
 def is_clock_name(name: str) -> bool:
     return any(pattern.fullmatch(name) for pattern in (_CLOCK_NAME, _HOUR_NAME, _MINUTE_NAME))
 
@@ -175,7 +187,7 @@ def _add_clock_columns(
             clocks = [column for column in clocks if not _PEAK_NAME.search(column.name)]
         other_zone = "local" if "utc" in time.name else "utc" if "local" in time.name else None
         clocks.sort(
-            key=lambda c: (bool(other_zone and other_zone in c.name), not _CLOCK_NAME.fullmatch(c.name))
+            key=lambda c: (not _CLOCK_NAME.fullmatch(c.name), bool(other_zone and other_zone in c.name))
         )
     clocks = clocks[:1]
     if not clocks and (hours := _list_columns(samples, _HOUR_NAME, _CLOCK_PART.fullmatch)):
