@@ -696,4 +696,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`history show` missed a coordinator that the leader does not name](bugs/history-show-follows-leaders-set.md)
 - [A spare's hung disk leaves a halted job without a leader (open)](bugs/hung-spare-blocks-halted-job.md)
 - [`rollback --retrain` filled the queue with large batches](bugs/retraining-fills-pending-bytes.md)
-- [A silent name server delayed every new connection](bugs/silent-name-server-stalls-recovery.md)
+- [A silent name server delays every new connection (open)](bugs/silent-name-server-stalls-recovery.md)

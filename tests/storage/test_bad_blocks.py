@@ -1,5 +1,6 @@
 """A repair replaces an unreadable block at the end of a file too, and changes no other stored byte."""
 
+import contextlib
 import errno
 from unittest.mock import Mock
 
@@ -70,3 +71,24 @@ def test_repair_from_a_shorter_source_keeps_the_entries_that_a_transient_error_h
     with pytest.raises(OSError, match="Input/output"):
         write_over_bad_sector(file_system, SEGMENT, 0, [expected[: BLOCK_SIZE + 1]])
     assert (tmp_path / SEGMENT).read_bytes() == expected
+
+
+@PARTIAL_SOURCE_FAILS
+def test_unreadable_block_with_a_torn_entry_is_rewritten(tmp_path):
+    file_system, _, expected = create_log(tmp_path)
+    file_system.truncate(SEGMENT, len(expected) - 1)
+    block = BadBlock(file_system, SEGMENT, len(expected) - 2)
+    writer = LogWriter(file_system, MANIFEST)
+    writer.append_entries(ENTRIES[writer.last_step : -1])
+    assert block.is_repaired and writer.last_step == len(ENTRIES) - 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither write covers the block")
+def test_unreadable_block_of_the_mirror_is_rewritten_in_two_ranges(tmp_path):
+    file_system, writer, _ = create_log(tmp_path)
+    (mirror := LogMirror(file_system)).store_entries(writer, ENTRIES)
+    block = BadBlock(file_system, get_segment_path(MIRROR_DIRECTORY, 1), writer.segments.find_offset(26))
+    for entries in (ENTRIES[:25], ENTRIES[25:]):
+        with contextlib.suppress(OSError):
+            mirror.store_entries(writer, entries)
+    assert block.is_repaired

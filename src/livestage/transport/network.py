@@ -43,7 +43,6 @@ from livestage.transport.identity import (
 )
 from livestage.transport.links import ConnectionState, Link
 from livestage.transport.listener import Listener
-from livestage.transport.name_cache import NameCache
 from livestage.transport.permissions import PERMITTED_TYPES
 from livestage.transport.rate_limiter import RateLimiter
 from livestage.transport.tls_stream import TlsStream
@@ -90,7 +89,6 @@ class Network:
         self._deliver = deliver
         self._log_event = log_event
         self._addresses: dict[str, str] = {}
-        self._name_cache = NameCache()
         self._own_address = ""
         self._dialed_sessions: dict[str, str] = {}
         """Of the process that last answered at each peer's address."""
@@ -129,8 +127,6 @@ class Network:
 
     def set_address(self, peer: str, address: str) -> None:
         previous, self._addresses[peer] = self._addresses.get(peer), address
-        if previous != address and not self._is_client:  # A client dials few of its addresses.
-            self._name_cache.prefetch_address(address)
         if previous is None:
             self._order_connections(peer)
         elif previous != address:  # A process with that name can still run at the previous address.
@@ -370,7 +366,7 @@ class Network:
         """Dial although `link` has a connection, to reach the process that is at the peer's address now."""
         address = self._addresses[link.peer]
         try:
-            tcp_socket = await sockets.connect_socket(address)  # A cached result could be the old host.
+            tcp_socket = await sockets.connect_socket(address)
             if address == self._addresses[link.peer]:
                 await self._start_handshake(tcp_socket, link, secrets.randbits(63), is_stripe=False).wait()
             else:
@@ -392,7 +388,7 @@ class Network:
             self.run_callback(task.result)
 
     async def _dial_once(self, link: Link) -> None:
-        tcp_socket = await sockets.connect_socket(self._addresses[link.peer], self._name_cache)
+        tcp_socket = await sockets.connect_socket(self._addresses[link.peer])
         if link.connections:
             tcp_socket.close()
         else:
@@ -400,7 +396,7 @@ class Network:
 
     async def _dial_stripe(self, link: Link, connection_id: int) -> None:
         try:
-            tcp_socket = await sockets.connect_socket(self._addresses[link.peer], self._name_cache)
+            tcp_socket = await sockets.connect_socket(self._addresses[link.peer])
             self._start_handshake(tcp_socket, link, connection_id, is_stripe=True)
         except _DIAL_ERRORS as error:  # The set works with fewer connections.
             self._log_problem("dial_failed", link.peer, f"{self._addresses[link.peer]}: {error}")
