@@ -27,13 +27,10 @@ ACTIONS = {
     "global": lambda module: prune_together(list(module.parameters())),
     "layer": prune_each_layer,
     "log": lambda module: print(nn.utils.parameters_to_vector(module.parameters()).norm()),
-    "noise": lambda module: [item.data[item.data > 0.2].normal_() for item in module.parameters()],
 }
 SCHEDULES = {
     "period": lambda optimizer: optimizer.step_count % 6 == 0,
-    "odd_period": lambda optimizer: optimizer.step_count % 1021 == 0,
-    "window": lambda optimizer: 200 <= optimizer.step_count < 300,
-    "state": lambda optimizer: next(iter(optimizer.state.values()))["step"] % 100 == 0,
+    "milestones": lambda optimizer: optimizer.step_count in {6, 500},
     "weight": lambda optimizer: 9 < optimizer.param_groups[0]["params"][-1].abs().max() < 10,
 }
 
@@ -41,18 +38,19 @@ SCHEDULES = {
 class Pruned(Composed):
     source_modules = (__name__, *Composed.source_modules)
 
-    def __init__(self, action, schedule="period"):
+    def __init__(self, action, schedule="period", path=None):
         super().__init__()
-        self.action, self.schedule = action, schedule
+        self.action, self.schedule, self.path = action, schedule, path
 
     def create_optimizer(self, module):
         def run_action(optimizer, *arguments):
             optimizer.step_count += 1
             if SCHEDULES[self.schedule](optimizer):
                 ACTIONS[self.action](module)
+                if self.path:
+                    torch.save(module.state_dict(), self.path)
 
-        optimizer_class = torch.optim.Adam if self.schedule == "state" else torch.optim.SGD
-        optimizer = optimizer_class(module.parameters(), lr=0.05)
+        optimizer = torch.optim.SGD(module.parameters(), lr=0.05)
         optimizer.step_count = 0
         optimizer.register_step_post_hook(run_action)
         return optimizer
@@ -68,12 +66,12 @@ def create_pruned_job(model, **options):
     return replace(job, split_points=("1", "2")) if model is PrunedModule else job
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="`check` ends before the pruning starts")
 @pytest.mark.parametrize(
-    ("model", "schedule"),
-    [(Pruned, "period"), *((PrunedModule, name) for name in SCHEDULES if name != "weight")],
+    ("model", "schedule"), [(Pruned, "period"), *((PrunedModule, name) for name in SCHEDULES)]
 )
 def test_late_global_pruning_is_refused(model, schedule):
-    with pytest.raises(InvalidInputError, match=r"after \d+ steps, the update of .* several stages"):
+    with pytest.raises(InvalidInputError, match="several stages"):
         build_manifest(create_pruned_job(model, action="global", schedule=schedule))
 
 
@@ -84,11 +82,7 @@ def test_late_code_that_combines_no_stages_trains_as_unsplit(model, action, tmp_
     assert_equals_unsplit(pipeline, [create_batch(seed) for seed in range(7)], tmp_path)
 
 
-def test_late_random_draws_are_accepted():
-    build_manifest(create_pruned_job(PrunedModule, action="noise"))
-
-
-@pytest.mark.xfail(strict=True, reason="no counter that `check` can extrapolate starts the pruning")
-def test_global_pruning_that_a_weight_starts_is_refused():
-    with pytest.raises(InvalidInputError, match="several stages"):
-        build_manifest(create_pruned_job(PrunedModule, action="global", schedule="weight"))
+def test_check_does_not_run_the_hook_of_a_later_step(tmp_path):
+    (path := tmp_path / "latest.pt").write_bytes(b"earlier weights")
+    build_manifest(create_pruned_job(PrunedModule, action="layer", path=str(path)))
+    assert path.read_bytes() == b"earlier weights"

@@ -12,7 +12,6 @@ from typing import Any, NamedTuple
 import torch
 from msgspec.structs import replace
 
-from livestage.compute.check.late_updates import find_late_dependence, has_model_code
 from livestage.compute.check.paging import PagedImagePool, Pager, page_tensors, repeat_values
 from livestage.compute.check.splitting import (
     RELATIVE_TOLERANCE,
@@ -29,7 +28,6 @@ from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.model import ModuleModel, PipelineModel
 from livestage.compute.partition.building import iterate_tensors
 from livestage.compute.partition.outline import other_layers
-from livestage.compute.partition.tied_parameters import find_tied_parameters
 from livestage.compute.state.stage_state import MODEL_ROOT
 from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.losses import detach_outputs
@@ -243,7 +241,6 @@ class _Comparison:
                 further_attempt = self._attempt._replace(whole_gradient_norm=self._compute_gradient_norm())
         if len(self._stages) > 1 and not all(item.built.state.has_fixed_layout for item in self._executors):
             self._compare_large_update()
-            self._check_late_updates()
         return further_attempt if len(self._stages) > 1 and self._unsplit.has_side_path else None
 
     def _compute_gradient_norm(self) -> float:
@@ -301,20 +298,6 @@ class _Comparison:
                 difference = str(error)
         if difference is not None:
             raise InvalidInputError(difference)
-
-    def _check_late_updates(self) -> None:
-        """It needs several copies of the weights, so a paged model is not tested."""
-        optimizers = [item.built.state.optimizer for item in self._executors]
-        if self._pager or not any(has_model_code(item.optimizer, item.scheduler) for item in optimizers):
-            return
-        stage_names = [
-            list(dict(iterate_tensors(item.module)) | find_tied_parameters(item.module).aliases)
-            for item in self._executors
-        ]
-        unsplit = UnsplitModel(self._config, self._attempt.chains_stages, False)
-        if result := find_late_dependence(unsplit, self._attempt.examples[0].batch, stage_names):
-            name, step_count = result
-            raise _create_difference_error(f"after {step_count} steps, the update of {name!r}", _UPDATE_CAUSE)
 
     def _enlarge_gradient(self, total: Reduction) -> Reduction:
         """Scale the first nonzero float32 gradient, and return the new `total`."""

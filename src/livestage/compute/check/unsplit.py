@@ -22,7 +22,6 @@ from livestage.compute.model import ModuleModel, PipelineModel, StageSequential,
 from livestage.compute.partition.building import build_partial_module, iterate_tensors
 from livestage.compute.partition.forward_run import call_module
 from livestage.compute.partition.outline import unsplit_builders
-from livestage.compute.state.object_graph import ObjectGraph
 from livestage.compute.step.losses import call_loss
 from livestage.compute.step.passes import Phase, derive_seed
 from livestage.compute.training_mode import set_training_mode
@@ -146,13 +145,6 @@ class UnsplitModel:
             self._optimizer = self._model.create_optimizer(self.module)
             self._scheduler = self._model.create_scheduler(self._optimizer)
             self._has_optimizer = True
-
-    def create_object_graph(self) -> ObjectGraph:
-        """Cover what a step can change, except the values of parameters and buffers. Needs an optimizer."""
-        roots = {"model": self._model, "module": self.module, "update": (self._optimizer, self._scheduler)}
-        graph = ObjectGraph(roots, self.global_variables.packages, excluded=self.module.buffers())
-        graph.extend_coverage()
-        return graph
 
     @property
     def groups(self) -> list[dict[str, Any]]:
