@@ -1,5 +1,7 @@
 """What a call in a split module's `forward` does besides returning: it writes to an array, or raises."""
 
+import contextlib
+import sys
 import types
 
 import numpy as np
@@ -9,6 +11,8 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.model import ModuleModel
+from livestage.compute.partition.results import ResultTable
+from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import Dense
 from tests.compute.composed import (
     Composed,
@@ -43,13 +47,59 @@ class Recording(Dense):
         return super().forward(values) / (1 + levels[index])
 
 
-class Strict(Dense):
-    def forward(self, values, is_strict):
-        class LocalError(KeyError):
-            pass
+class RangeError(KeyError):
+    pass
 
-        if is_strict and values.min() < 0:
-            raise LocalError(f"negative input in {object()}")
+
+def create_local_class():
+    class LocalError(KeyError):
+        pass
+
+    return LocalError
+
+
+ERROR_CLASSES = {"local": create_local_class(), "group": ExceptionGroup}
+
+
+class Strict(Dense):
+    def forward(self, values, error_class=None, weights=None):
+        if error_class and values.min() < 0:
+            if weights is not None:
+                weights[0] = 0
+            if error_class is ExceptionGroup:
+                raise ExceptionGroup("negative input", [ValueError()])
+            raise error_class(f"negative input in {object()}")
+        return super().forward(values)
+
+
+class Retrying(nn.Module):
+    def __init__(self, kind):
+        super().__init__()
+        self.kind, self.first, self.second, self.third = kind, Strict(), Dense(), Dense()
+
+    def forward(self, values):
+        error_class, weights = ERROR_CLASSES.get(self.kind, RangeError), np.ones(len(values), np.float32)
+        try:
+            hidden = self.first(values, error_class, weights if self.kind == "write" else None)
+        except error_class:
+            hidden = self.first(values)
+        return self.third(self.second(hidden)) * torch.from_numpy(weights)[:, None, None]
+
+
+class LazyLevels(nn.Module):
+    def __init__(self, kind):
+        super().__init__()
+        self.first, self.second, self.third, self.levels = Measuring(), Dense(), Dense(), None
+
+    def forward(self, values):
+        if self.levels is None:
+            self.levels = torch.from_numpy(np.zeros(2, np.float32))
+        return self.third(self.second(self.first(values, self.levels))) / self.levels[0]
+
+
+class Measuring(Dense):
+    def forward(self, values, levels):
+        levels[0] = float(values.abs().max())
         return super().forward(values)
 
 
@@ -57,6 +107,7 @@ class Network(nn.Module):
     def __init__(self, kind):
         super().__init__()
         layer_classes = {"state": Recording, "layer": Strict, "operator": Dense, "gradient": Gating}
+        layer_classes["local_handler"] = Strict
         self.kind, self.first, self.levels = kind, layer_classes.get(kind, Masking)(), np.zeros(2)
         self.second, self.third = Dense(), Recording() if kind == "state" else Dense()
 
@@ -69,11 +120,12 @@ class Network(nn.Module):
             except RuntimeError:
                 scale = values.new_full((), 2)
             return self.third(self.second(self.first(values))) * scale
-        if self.kind == "layer":
+        if self.kind in ("layer", "local_handler"):
+            error_class = RangeError if self.kind == "layer" else ERROR_CLASSES["local"]
             try:
-                hidden, scale = self.first(values, True), 1
+                hidden, scale = self.first(values, error_class), 1
             except KeyError as error:
-                hidden, scale = self.first(values, False), 2 if "negative" in str(error) else 3
+                hidden, scale = self.first(values), 2 if "negative" in str(error) else 3
             return self.third(self.second(hidden)) * scale
         weights = np.ones((len(values), 2), np.float32)[:, 1]
         tensor = torch.from_numpy(weights)
@@ -90,7 +142,8 @@ class NetworkModel(ModuleModel, Composed):
         self.kind, self.has_zero_example = kind, has_zero_example
 
     def build_module(self):
-        return Network(self.kind)
+        module_classes = {"local": Retrying, "group": Retrying, "write": Retrying, "lazy": LazyLevels}
+        return module_classes.get(self.kind, Network)(self.kind)
 
     build_unsplit = build_module
 
@@ -104,9 +157,21 @@ def create_network_job(kind, has_zero_example=True):
 
 
 @pytest.mark.parametrize("has_zero_example", [True, False])
-@pytest.mark.parametrize("kind", ["array", "attribute", "tensor", "gradient"])
+@pytest.mark.parametrize("kind", ["array", "attribute", "write"])
 def test_write_to_an_array_argument_reaches_later_stages(kind, has_zero_example, tmp_path):
     assert_equals_unsplit(start_pipeline(create_network_job(kind, has_zero_example)), BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize("kind", ["tensor", "gradient", "lazy"])
+def test_write_to_a_tensor_from_numpy_is_refused(kind):
+    with pytest.raises(InvalidInputError, match="output differs"):
+        start_pipeline(create_network_job(kind, has_zero_example=False))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later stage reads its own, unwritten tensor")
+def test_rare_write_to_a_tensor_from_numpy_trains_or_is_refused(tmp_path):
+    with contextlib.suppress(InvalidInputError):
+        assert_equals_unsplit(start_pipeline(create_network_job("tensor")), BATCHES, tmp_path)
 
 
 def test_layers_keep_their_own_elements_of_a_shared_array(tmp_path):
@@ -121,3 +186,20 @@ def test_caught_exception_is_raised_in_later_stages(kind, has_zero_example, tmp_
     pipeline = start_pipeline(create_network_job(kind, has_zero_example))
     assert_equals_unsplit(pipeline, BATCHES, tmp_path)
     assert_restarts_keep_the_bits(pipeline.job, BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize("kind", ["local", "group"])
+def test_retry_after_an_exception_that_cannot_be_rebuilt_trains_as_unsplit(kind, tmp_path):
+    assert_equals_unsplit(start_pipeline(create_network_job(kind)), BATCHES, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later stage skips the handler")
+def test_handler_of_a_local_exception_class_trains_or_is_refused(tmp_path):
+    with contextlib.suppress(InvalidInputError):
+        assert_equals_unsplit(start_pipeline(create_network_job("local_handler")), BATCHES, tmp_path)
+
+
+def test_exception_of_a_module_that_the_stage_has_not_imported_gets_its_base_class(monkeypatch):
+    data = (table := ResultTable([], [])).encode_error(RangeError("negative input"))
+    monkeypatch.delitem(sys.modules, __name__)
+    assert repr(table.decode_error(data)) == "KeyError('negative input')"

@@ -50,7 +50,7 @@ _DEFERRED_WRITE = ["deferred"]
 class _CallRecord(Struct, array_like=True):
     name: str
     result: Any
-    """An encoded value, `["raised", exception]`, or `["written", value, writes to the arguments]`."""
+    """An encoded value, `["raised", exception]`, or `["written", one of those, writes to the arguments]`."""
     written_tensor: Any = None
     """The first argument, if it has been written and no call returned it, as with `torch.from_numpy`."""
 
@@ -115,7 +115,6 @@ class ForwardRun(TorchFunctionMode):
         self._call_count = 0
         self._outside_tensors: list[tuple[_CallRecord, torch.Tensor, int]] = []
         """The operators' first arguments that no call returned, with their earlier version counters."""
-        self._written_arguments: list[torch.Tensor] = []
         self._contexts = contextlib.ExitStack()
         self._received_edges: dict[int, Edge] = {}
         self._read_nodes: dict[Any, list[Edge]] = {}
@@ -226,16 +225,9 @@ class ForwardRun(TorchFunctionMode):
                     self._read_nodes[arguments[0].grad_fn] = edges
             if self._is_last:
                 return function(*arguments, **options)
-            try:
-                return (self._record_layer if is_layer else self._record_operator)(
-                    name, function, arguments, options
-                )
-            except (LivestageError, InvariantError, MemoryError):
-                raise
-            except Exception as error:  # `forward` may catch it.
-                if self._rules.has_call_fixes:
-                    self._header.calls.append(_CallRecord(name, ["raised", self._table.encode_error(error)]))
-                raise
+            return (self._record_layer if is_layer else self._record_operator)(
+                name, function, arguments, options
+            )
         except AbsentValueError as error:
             if not error.is_in_later_stage:
                 raise
@@ -257,22 +249,37 @@ class ForwardRun(TorchFunctionMode):
             raise _create_divergence_error(name, record)
         if record.result == _DEFERRED_WRITE:
             return arguments[0] if isinstance(arguments[0], AbsentTensor) else function(*arguments)
-        match record.result:
+        result = record.result
+        match result:
+            case ["written", result, writes]:
+                apply_writes(writes, (arguments, options))
+        match result:
             case ["raised", error]:
                 raise self._table.decode_error(error)
-            case ["written", result, writes]:
-                apply_writes(writes, (arguments, options), self._table)
-                return self._table.decode_value(result)
         written = self._table.decode_value(record.written_tensor)
         if written is not None and AbsentTensor not in (type(written), type(arguments[0])):
             self._table.move_tensor(written, arguments[0])
-        return self._table.decode_value(record.result)
+        return self._table.decode_value(result)
+
+    def _append_record(self, name: str, result: Any, writes: list[Any]) -> None:
+        self._header.calls.append(_CallRecord(name, ["written", result, writes] if writes else result))
+
+    def _record_error(self, name: str, error: Exception, writes: list[Any]) -> None:
+        """`forward` may catch `error`. One that a later stage cannot rebuild gets no record."""
+        is_internal = isinstance(error, LivestageError | InvariantError | MemoryError)
+        if self._rules.has_call_fixes and not is_internal and (data := self._table.encode_error(error)):
+            self._append_record(name, ["raised", data], writes)
 
     def _record_layer(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
         references = list(_iterate_references((arguments, options), set()))
         hooks = [(hook, _list_hook_references([hook])) for hook in self._list_new_hooks(function)]
-        observer = ArgumentWrites(references if self._rules.has_call_fixes else [], self._table)
-        result = function(*arguments, **options)
+        observer = ArgumentWrites(references if self._rules.has_call_fixes else [])
+        try:
+            result = function(*arguments, **options)
+        except Exception as error:
+            if _are_identical(list(_iterate_references((arguments, options), set())), references):
+                self._record_error(name, error, observer.encode_writes((arguments, options)))
+            raise
         if any(self._has_stored_tensor(*item) for item in hooks):
             raise InvalidInputError(
                 f"a hook that forward registers in layer {name} stores a tensor, which a later stage would "
@@ -283,9 +290,9 @@ class ForwardRun(TorchFunctionMode):
                 f"layer {name} changes a list, dict or other object among its arguments, which a later "
                 "stage would not see; return the new value, or turn the cache off with use_cache=False"
             )
-        writes, value = observer.encode_writes((arguments, options)), self._table.encode_value(result)
-        self._written_arguments += observer.written_tensors
-        self._header.calls.append(_CallRecord(name, ["written", value, writes] if writes else value))
+        self._append_record(
+            name, self._table.encode_value(result), observer.encode_writes((arguments, options))
+        )
         return result
 
     def _has_stored_tensor(self, hook: Any, previous: list[object]) -> bool:
@@ -308,7 +315,11 @@ class ForwardRun(TorchFunctionMode):
             return first
         if type(first) is torch.Tensor and not self._table.contains_tensor(first):
             self._outside_tensors.append((record, first, first._version))
-        result = function(*arguments, **options)
+        try:
+            result = function(*arguments, **options)
+        except Exception as error:
+            self._record_error(name, error, [])
+            raise
         record.result = self._table.encode_value(result)
         self._header.calls.append(record)
         return result

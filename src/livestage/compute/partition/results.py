@@ -1,5 +1,6 @@
 """The results of calls as plain data, with their tensors in a table."""
 
+import contextlib
 import dataclasses
 import functools
 import re
@@ -141,21 +142,29 @@ class ResultTable:
         return data
 
     def encode_error(self, error: Exception) -> Any:
-        """A class that cannot be imported is replaced with its first base class that can."""
-        kind = next(
-            base
-            for base in type(error).__mro__
-            if issubclass(base, Exception)
-            and _find_imported_object(base.__module__, base.__qualname__) is base
-        )
+        """Return `None` if `decode_error` would not give the class and the message of `error`."""
+        names = [[base.__module__, base.__qualname__] for base in type(error).__mro__]
         arguments = [_ADDRESS.sub("0x", item) if type(item) is str else item for item in error.args]
-        return [kind.__module__, kind.__qualname__, self.encode_value([arguments, vars(error)])]
+        data = [names, self.encode_value([arguments, vars(error)])]
+        with contextlib.suppress(Exception):  # The class's `__new__` or `__str__` may raise.
+            decoded = self.decode_error(data)
+            messages = {_ADDRESS.sub("0x", str(item)) for item in (error, decoded)}
+            if type(decoded) is type(error) and len(messages) == 1:
+                return data
+        return None
 
     def decode_error(self, data: Any) -> Exception:
-        """Calls no constructor of a user's class."""
-        kind, (arguments, attributes) = _find_imported_object(*data[:2]), self.decode_value(data[2])
-        if not (isinstance(kind, type) and issubclass(kind, Exception)):
-            raise CorruptDataError(f"the previous stage sent the unknown exception {data[:2]}")
+        """Calls no constructor of a user's class.
+
+        No handler names a class whose module this process has not imported, so its base class replaces it.
+        """
+        classes = (_find_imported_object(*name) for name in data[0])
+        kind = next(
+            (item for item in classes if isinstance(item, type) and issubclass(item, Exception)), None
+        )
+        if kind is None:
+            raise CorruptDataError(f"the previous stage sent the unknown exception {data[0]}")
+        arguments, attributes = self.decode_value(data[1])
         error = kind.__new__(kind)
         error.args = tuple(arguments)
         vars(error).update(attributes)
