@@ -501,9 +501,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A small term of the loss covered only the last stage](bugs/small-loss-term-covers-last-stage.md)
 - [No validation worked for a module from `from_pretrained`](bugs/from-pretrained-validation-fails.md)
 - [A new head of `from_pretrained` without kernels was refused](bugs/from-pretrained-new-head-refused.md)
-- [Periodic global pruning used each stage's own threshold](bugs/late-global-pruning-accepted.md)
+- [Periodic global pruning uses each stage's own threshold (open)](bugs/late-global-pruning-accepted.md)
 - [A later stage read an array without a layer's writes](bugs/array-write-misses-later-stage.md)
+- [A later stage reads a tensor from `torch.from_numpy` without a layer's writes (open)](bugs/tensor-write-misses-later-stage.md)
 - [An exception that `forward` caught halted the job](bugs/caught-exception-halts-job.md)
+- [A later stage skips the handler of an exception that it cannot rebuild (open)](bugs/local-exception-skips-handler.md)
 - [A frozen stage never ran the optimizer's hooks](bugs/frozen-stage-misses-step-hook.md)
 - [The loss read an untrained copy of another stage's layer](bugs/loss-reads-untrained-copy.md)
 - [Clipping by a global norm was accepted while it was inactive](bugs/inactive-global-clip-accepted.md)
