@@ -666,6 +666,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A site's zone or a busy hour changed the time of a row](bugs/descriptive-column-changes-time.md)
 - [An upgraded feed averaged new rows with rows that had shifted times](bugs/upgraded-feed-mixes-shifted-times.md)
 - [One file with `DDMMYY` dates stopped a directory's feed permanently](bugs/refused-dates-stop-feed.md)
+- [Quarterly spreadsheet days were read as an index](bugs/quarterly-spreadsheet-days.md)
 - [`local_date,time_utc,sunrise` took its clock time from `sunrise`](bugs/sunrise-precedes-clock-column.md)
 - [A feed of an unreleased build stops at an upgrade (open)](bugs/version-5-log-has-other-time-rules.md)
 - [A successor from weights without metadata accepts the old feed (open)](bugs/resized-successor-accepts-old-feed.md)

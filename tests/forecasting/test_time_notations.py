@@ -57,7 +57,7 @@ def test_placeholder_among_six_digit_dates_is_omitted(tmp_path, has_trigger):
     assert describe_series(write_times(tmp_path, "date", cells)) == (120, "2024-10-12T00:00:00Z")
 
 
-@parametrize_trigger("an interval over 45 makes the series an index")
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_quarterly_spreadsheet_days_are_dates(tmp_path, has_trigger):
     dates = [datetime(2010 + index // 4, 1 + 3 * (index % 4), 1, 12) for index in range(40)]
     cells = [(item - datetime(1899, 12, 30)) / timedelta(1) for item in dates]

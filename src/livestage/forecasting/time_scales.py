@@ -97,11 +97,16 @@ def _infer_linear_scale(time_column: str, times: FloatArray, are_dates: bool) ->
 
 
 def _are_fractional_days(time_column: str, times: FloatArray) -> bool:
-    """Seconds since midnight have the same range. A unit in the name or a long interval shows them."""
+    """Seconds since midnight have the same range. A unit in the name or a long interval shows them.
+
+    Calendar quarters and years have a long interval too, but one that varies with the lengths of the months.
+    """
     if not (times % 1).any() or _UNIT_SUFFIX.search(time_column):
         return False
     steps = np.diff(np.unique(times))
-    return not (len(steps) and np.median(steps) > MAX_SPREADSHEET_STEP_DAYS)
+    if not len(steps) or np.median(steps) <= MAX_SPREADSHEET_STEP_DAYS:
+        return True
+    return _count_months((times - SPREADSHEET_DAY_OF_1970) * SECONDS_PER_DAY) is not None
 
 
 def compute_gap_tolerance(
