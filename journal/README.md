@@ -482,6 +482,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Shards dropped a counter's increments](bugs/shards-drop-buffer-updates.md)
 - [`squeeze()` changed the result in microbatches of one row](bugs/one-row-changes-result.md)
 - [The loss set the rate of the last stage only](bugs/loss-sets-rate-of-last-stage.md)
+- [A loop with `enumerate` sets the rate of the last stage only (open)](bugs/enumerated-groups-escape-rate-guard.md)
 - [Some logs of 381b7df with Adam do not replay (open)](bugs/adam-layout-change-breaks-replay.md)
 - [A hook that only records large gradients is refused with shards (open)](bugs/gradient-spike-log-refused.md)
 - [A loss that set only the head's rate halted the job](bugs/head-rate-from-loss-halts.md)
@@ -493,12 +494,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A history list in a dict halted the job](bugs/list-in-dict-halts-job.md)
 - [A learning-rate scale broke weight constraints](bugs/rate-scale-breaks-constraint.md)
 - [The order of a set swapped tensors between stages](bugs/set-order-swaps-tensors.md)
+- [`python -E` gives a command a random hash seed (open)](bugs/ignored-environment-has-random-hash-seed.md)
 - [A similarity matrix was joined from microbatches](bugs/similarity-matrix-keeps-microbatches.md)
 - [A layer read a counter that only the loss advanced](bugs/shared-counter-read-stale.md)
 - [An unfrozen stage had another position in the schedule](bugs/unfrozen-stage-restarts-schedule.md)
 - [`forecast` started at the slot of the last empty row](bugs/forecast-repeats-last-slot.md)
+- [One retried poll makes `forecast` start a slot early (open)](bugs/retried-poll-repeats-last-slot.md)
 - [`forecast` dropped a step count beside a carried state](bugs/forecast-drops-count-beside-rows.md)
 - [A small term of the loss covered only the last stage](bugs/small-loss-term-covers-last-stage.md)
+- [`check` refuses a deliberate penalty on the whole last stage (open)](bugs/last-stage-penalty-is-refused.md)
 - [No validation worked for a module from `from_pretrained`](bugs/from-pretrained-validation-fails.md)
 - [A new head of `from_pretrained` without kernels was refused](bugs/from-pretrained-new-head-refused.md)
 - [Periodic global pruning uses each stage's own threshold (open)](bugs/late-global-pruning-accepted.md)

@@ -475,6 +475,18 @@ def test_term_of_a_stage_that_is_selected_by_its_number_is_accepted():
     build_manifest(create_job(NumberedHeadPenalty))
 
 
+class LastStagePenalty(NumberedHeadPenalty):
+    def build_stage(self, stage, stage_count):
+        module = split_sequential([Dense, Dense], stage, stage_count)
+        self.penalized_weights = list(module.parameters()) if stage == stage_count - 1 else []
+        return module
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the reference penalizes every layer")
+def test_deliberate_penalty_on_the_whole_last_stage_is_accepted():
+    build_manifest(create_job(LastStagePenalty))
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="build_stage cannot build one stage")
 def test_term_of_the_stored_module_is_refused_with_fixed_boundaries():
     with pytest.raises(InvalidInputError):

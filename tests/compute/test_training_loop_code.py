@@ -563,6 +563,22 @@ class UnselectedRate(Base):
         return super().compute_loss(output, batch)
 
 
+class EnumeratedRate(Base):
+    create_optimizer = RateFromLoss.create_optimizer
+
+    def compute_loss(self, output, batch):
+        if batch["features"].max() > 5:
+            for _index, group in enumerate(self.optimizer.param_groups):
+                group["lr"] *= 0.1
+        return super().compute_loss(output, batch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guard matches no loop with enumerate")
+def test_rate_that_a_loop_with_enumerate_sets_trains_or_is_refused(tmp_path):
+    with contextlib.suppress(InvalidInputError):
+        assert_equals_unsplit(start_pipeline(create_job(EnumeratedRate, kind="named")), BATCHES, tmp_path)
+
+
 class SelectedRate(Base):
     """`kind` selects the test by which only the head's group changes."""
 
@@ -616,7 +632,7 @@ def test_rate_that_the_loss_sets_trains(tmp_path, kind):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last stage lacks the other stages' groups")
-@pytest.mark.parametrize("kind", ["decayed_only", "named"])
+@pytest.mark.parametrize("kind", ["decayed_only", "named", "decay"])
 def test_rate_of_groups_that_the_loss_selects_in_all_stages_trains_or_is_refused(tmp_path, kind):
     with contextlib.suppress(InvalidInputError):
         assert_equals_unsplit(start_pipeline(create_job(RateFromLoss, kind=kind)), BATCHES, tmp_path)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import subprocess
 import sys
 from functools import partial
 
@@ -20,7 +21,7 @@ from livestage.protocol import hash_seed
 from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.storage.snapshots import write_snapshot
-from tests.commands import run_command
+from tests.commands import ROOT, run_command
 from tests.compute.components import Dense
 from tests.compute.pipeline import LocalPipeline
 from tests.known_bugs.split_models import Sequence
@@ -134,6 +135,14 @@ def test_command_builds_the_stages_with_the_hash_seed_of_the_executors(tmp_path)
     run_command(
         "check", path, env={name: item for name, item in os.environ.items() if name != "PYTHONHASHSEED"}
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restarted interpreter keeps -E")
+def test_command_that_ignores_the_environment_has_the_hash_seed_or_is_refused(tmp_path):
+    save_config(path := tmp_path / "job.toml", create_job(FixedSeedOnly))
+    command = [sys.executable, "-E", "-m", "livestage", "check", path]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120, cwd=ROOT)
+    assert result.returncode == 0 or "PYTHONHASHSEED" in result.stderr, result.stderr
 
 
 @pytest.mark.parametrize("command", ["feed", "evaluate", "export", "forecast", "validate"])

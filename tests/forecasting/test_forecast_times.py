@@ -161,3 +161,12 @@ def test_early_poll_without_a_value_has_its_slot(tmp_path):
     rows = [(time, 5 + index % 7, 5 + index % 11 if index < 99 else "") for index, time in enumerate(times)]
     _, second = compute_forecasts(tmp_path, "time,north,south", rows)
     assert second[0].time.startswith("2024-01-01T08:20")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one retry limits the tolerance to 0.5 s")
+def test_early_empty_row_has_its_slot_after_a_retried_poll(tmp_path):
+    times = [1_704_067_200 + 300 * index + (index == 196) for index in range(200)]
+    rows = [(time, 5 + index % 7, 5 + index % 11 if index < 197 else "") for index, time in enumerate(times)]
+    rows[20:21] = [(times[20], 7, ""), (times[20] + 1, "", 7)]
+    _, south = compute_forecasts(tmp_path, "time,north,south", rows)
+    assert south[0].time.startswith("2024-01-01T16:40")
