@@ -16,4 +16,5 @@
 
 - **Why it was undone:** the independent test of the fix moved a worker's record while its old process ran, with lookups of 0.4 s. A learner dialed the
   cached address, the old process accepted, and nothing committed for the rest of the trial. Another attempt must close a name's connections when its result changes.
+  A prototype that did so stalled for 2.5 s in one run of that trial, and was not tested further.
 - **Test:** `test_known_name_is_dialed_while_the_name_server_is_silent`, expected to fail.
