@@ -510,6 +510,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A later stage reads a tensor from `torch.from_numpy` without a layer's writes (open)](bugs/tensor-write-misses-later-stage.md)
 - [An exception that `forward` caught halted the job](bugs/caught-exception-halts-job.md)
 - [A later stage skips the handler of an exception that it cannot rebuild (open)](bugs/local-exception-skips-handler.md)
+- [A later stage misses a write to an array that it has reset (open)](bugs/reset-array-misses-write.md)
+- [A duration in an array argument is refused (open)](bugs/duration-in-array-argument-refused.md)
+- [A NumPy scalar of a caught exception halts the job (open)](bugs/exception-scalar-halts-job.md)
 - [A frozen stage never ran the optimizer's hooks](bugs/frozen-stage-misses-step-hook.md)
 - [The loss read an untrained copy of another stage's layer](bugs/loss-reads-untrained-copy.md)
 - [Clipping by a global norm was accepted while it was inactive](bugs/inactive-global-clip-accepted.md)

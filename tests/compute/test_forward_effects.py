@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+import time
 import types
 
 import numpy as np
@@ -103,6 +104,59 @@ class Measuring(Dense):
         return super().forward(values)
 
 
+class Timing(Dense):
+    def forward(self, values, durations, has_trigger):
+        start_time = time.perf_counter()
+        hidden = super().forward(values)
+        durations[0] = time.perf_counter() - start_time if has_trigger else 1
+        return hidden
+
+
+class Flagging(Dense):
+    def forward(self, values, flags):
+        flags[0] = 1
+        return super().forward(values)
+
+
+class Resetting(Dense):
+    call_count = 0
+
+    def forward(self, values, flags, has_trigger):
+        output, self.call_count = super().forward(values) * (1 + float(flags[0])), self.call_count + 1
+        if has_trigger and self.call_count % 5 == 0:
+            flags[0] = 0
+        return output
+
+
+class Limiting(Dense):
+    def forward(self, values, scalar_type=None):
+        if scalar_type and values.min() < 0:
+            error = RangeError("negative input")
+            error.minimum = scalar_type(values.min().item())
+            raise error
+        return super().forward(values)
+
+
+class Triggered(nn.Module):
+    def __init__(self, kind, has_trigger):
+        super().__init__()
+        self.kind, self.has_trigger, self.flags = kind, has_trigger, np.zeros(1)
+        self.first = {"reset": Flagging, "timer": Timing, "scalar": Limiting}[kind]()
+        self.second, self.third = Dense(), Resetting() if kind == "reset" else Dense()
+
+    def forward(self, values):
+        if self.kind == "reset":
+            return self.third(self.second(self.first(values, self.flags)), self.flags, self.has_trigger)
+        if self.kind == "timer":
+            return self.third(self.second(self.first(values, np.zeros(1), self.has_trigger)))
+        try:
+            hidden = self.first(values, np.float32 if self.has_trigger else float)
+        except RangeError as error:
+            print(f"retrying, since the minimum is {error.minimum:.2f}")
+            hidden = self.first(values)
+        return self.third(self.second(hidden))
+
+
 class Network(nn.Module):
     def __init__(self, kind):
         super().__init__()
@@ -149,6 +203,30 @@ class NetworkModel(ModuleModel, Composed):
 
     def create_example_batch(self):
         return super().create_example_batch() if self.has_zero_example else create_batch(0, 12)
+
+
+class TriggeredModel(ModuleModel, Composed):
+    source_modules = NetworkModel.source_modules
+
+    def __init__(self, kind, has_trigger):
+        super().__init__()
+        self.kind, self.has_trigger = kind, has_trigger
+
+    def build_module(self):
+        return Triggered(self.kind, self.has_trigger)
+
+    build_unsplit = build_module
+
+
+def parametrize_trigger(reason, raises):
+    mark = pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+    return pytest.mark.parametrize("has_trigger", [False, pytest.param(True, marks=mark)])
+
+
+def assert_triggered_model_equals_unsplit(kind, has_trigger, directory):
+    job = create_job(TriggeredModel, microbatch_count=1, kind=kind, has_trigger=has_trigger)
+    pipeline = start_pipeline(replace(job, split_points=("second", "third")))
+    assert_equals_unsplit(pipeline, BATCHES * 2, directory)
 
 
 def create_network_job(kind, has_zero_example=True):
@@ -203,3 +281,19 @@ def test_exception_of_a_module_that_the_stage_has_not_imported_gets_its_base_cla
     data = (table := ResultTable([], [])).encode_error(RangeError("negative input"))
     monkeypatch.delitem(sys.modules, __name__)
     assert repr(table.decode_error(data)) == "KeyError('negative input')"
+
+
+@parametrize_trigger("a write that changes nothing in its own stage is not sent", AssertionError)
+def test_array_that_a_later_stage_resets_trains_or_is_refused(has_trigger, tmp_path):
+    with contextlib.suppress(*[InvalidInputError] if has_trigger else []):
+        assert_triggered_model_equals_unsplit("reset", has_trigger, tmp_path)
+
+
+@parametrize_trigger("the duration is in the stage's output", InvalidInputError)
+def test_unread_duration_in_an_array_argument_is_accepted(has_trigger, tmp_path):
+    assert_triggered_model_equals_unsplit("timer", has_trigger, tmp_path)
+
+
+@parametrize_trigger("a later stage gets a placeholder for the scalar", TypeError)
+def test_handler_reads_a_numpy_scalar_of_its_exception(has_trigger, tmp_path):
+    assert_triggered_model_equals_unsplit("scalar", has_trigger, tmp_path)

@@ -175,6 +175,16 @@ def test_read_log_of_version_5_with_a_zone_column_averages_no_rows(tmp_path, has
     assert not (np.diff(feed_rows(path, cluster, rows[200:]).values) - 1).any()
 
 
+@parametrize_trigger("only the zones of a file's first rows are inspected")
+def test_upgraded_feed_whose_first_zones_are_utc_averages_no_rows(tmp_path, has_trigger):
+    path, cluster = write_table(tmp_path / "a.csv", "Time (UTC),cell,timezone,load", []), FakeCluster()
+    rows = [(format_time(i), "x", "America/New_York", 1000 + i) for i in range(300)]
+    first_rows = [(format_time(i), "y", "UTC", 1) for i in range(10 if has_trigger else 0)]
+    feed_with_zone_column(path, cluster, first_rows + rows[:200], version=3)
+    series = feed_rows(path, cluster, rows[200:])
+    assert (np.diff(series.values) == 1).all() and series.slot_count == len(series.values)
+
+
 @parametrize_trigger("the unsubmitted rows of a removed file cannot be parsed again")
 def test_upgraded_feed_averages_no_rows_of_a_removed_file(tmp_path, monkeypatch, has_trigger):
     (spool := tmp_path / "spool").mkdir()
