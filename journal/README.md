@@ -70,6 +70,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 ## Models
 
 - [A step that equals the unsplit model's](exact-steps.md)
+- [One acceptance test](acceptance-test.md)
 - [Clocks, flags and global caches in a step](process-state.md)
 - [User code in an executor process](executor-process.md)
 - [Splitting an unmodified module](unmodified-modules.md)
@@ -148,6 +149,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A repair or a refill copied steps of another history](bugs/log-repaired-from-another-history.md)
 - [A damaged spool file hid an unavailable step](bugs/damaged-spool-counts-as-available.md)
 - [A very long queue slows the coordinators (open)](bugs/long-queue-slows-coordinators.md)
+- [A restart of the whole fleet took over 30 s (open)](bugs/fleet-restart-exceeds-limit.md)
+- [Planned leaves among 240 servers stalled for over 5 s (open)](bugs/planned-leaves-stall-shared-cores.md)
+- [Forty sharded joiners stalled training for 10.7 s (open)](bugs/sharded-joiners-stall.md)
+- [Tests and checkers that were weakened (open)](bugs/weakened-tests.md)
+- [Observations without a known cause (open)](bugs/unexplained-observations.md)
 - [A Total row was trained on](bugs/feed-total-row-is-not-trained-on.md)
 - [A `--steps` run that outlasted an update could not be resumed](bugs/feed-steps-across-update.md)
 - [A `learning-rate` during a cancelled rollback overrode a later one](bugs/earlier-learning-rate-overrides-later.md)
@@ -477,7 +483,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Resubmit refused a successor in which every weight was resized](bugs/resubmit-refuses-fully-resized-weights.md)
 - [Rows whose text starts with `# ` were dropped](bugs/feed-text-row-taken-for-comment.md)
 - [Rows with the category `Average` were skipped](bugs/feed-category-taken-for-summary.md)
-- [Saturated holders starve their stage's copies (open)](bugs/saturated-holders-starve-copies.md)
 - [Shards discarded an attribute that the update assigned](bugs/shards-discard-updated-attribute.md)
 - [Shards dropped a counter's increments](bugs/shards-drop-buffer-updates.md)
 - [`squeeze()` changed the result in microbatches of one row](bugs/one-row-changes-result.md)
@@ -662,10 +667,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`YYYYWW` times continued to week 60](bugs/forecast-week-numbers.md)
 - [An elapsed time changed its unit at 10^11](bugs/elapsed-time-changes-unit.md)
 - [Dates with six digits were read as an index](bugs/six-digit-dates-read-as-index.md)
-- [Refused six-digit dates stop a feed permanently (open)](bugs/refused-dates-stay-in-read-log.md)
-- [An upgraded feed averages rows with two offsets (open)](bugs/upgrade-mixes-shifted-times.md)
-- [New rules for times stop a feed with a read log of version 5 (open)](bugs/time-rules-change-within-read-log-version.md)
-- [Quarterly spreadsheet days are read as an index (open)](bugs/quarterly-spreadsheet-days-read-as-index.md)
 - [Some six-digit dates are still misread (open)](bugs/six-digit-dates-read-as-other-notation.md)
 - [A UTC offset in minutes was read as hours and minutes](bugs/offset-in-minutes.md)
 - [An error advised `--id-column` for a column of clock times](bugs/id-advice-for-clock-column.md)

@@ -1,7 +1,7 @@
 # One acceptance test
 
 `check`, `init`, `cluster up` and `update` compared at most one forward pass with the unsplit module. Each wrong gradient or update that
-a tester found would have needed a guard of its own. All four now train the stages and the unsplit model for three steps.
+an independent test found would have needed a guard of its own. All four now train the stages and the unsplit model for three steps.
 
 | Problem | Choice | Rejected by reasoning, not measured |
 |---|---|---|

@@ -6,7 +6,7 @@ Each figure is from one run.
 
 ## Installing
 
-On a shared 32-core AMD EPYC host with a load average of 25 to 55, and a nearby package cache:
+On a shared 32-core AMD EPYC host with a load average of 25 to 55, and fast downloads:
 
 | Method | Cores | Install | `livestage demo` |
 |---|---|---|---|

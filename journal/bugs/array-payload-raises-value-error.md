@@ -1,6 +1,6 @@
 # `submit_batch` raised `ValueError` for an array
 
-- **Found by:** The independent testers, as a lead.
+- **Found by:** The independent tests, as a lead.
 - **Symptom:** "The truth value of an array with more than one element is ambiguous".
 - **Cause:** An array passed the check for a buffer, and the HTTP layer took it for a file.
 - **Fix:** Any buffer is sent as its bytes. If those are no batch, the coordinator refuses them with `InvalidInputError`.

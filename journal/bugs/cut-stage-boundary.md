@@ -7,3 +7,4 @@
 - **Test:** `test_cut_stage_boundary`, `test_cut_stage_boundary_with_shards`, `test_relayed_inputs_do_not_confirm_a_wrong_reduction`.
 - **Cost:** while the cut lasts, the second vote follows the first, so steps take longer.
 - **Open:** with shards, two holders a stage and one spare, only the spare crosses the cut, so its stage has one holder with inputs. No placement changes that. The holders would have to relay each shard's streams, which needs a new message.
+- **Expected to fail:** `test_cut_stage_boundary_with_shards_and_one_spare`.

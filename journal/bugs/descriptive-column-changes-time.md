@@ -10,3 +10,4 @@
 - **Also:** a failed poll that is logged as 2^64-1 was an increase of 1.8e19. It is now a gap, as -1 is.
 - **Test:** `tests/forecasting/test_descriptive_columns.py`.
 - **Cost:** a table with several rows a day that only `peak_time` tells apart is now refused.
+- **Expected to fail:** `test_plain_date_takes_the_clock_time_that_changes_with_it`.

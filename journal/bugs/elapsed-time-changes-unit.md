@@ -10,3 +10,4 @@
 - **Also:** fractional seconds since midnight were spreadsheet days. A unit in the name or an interval over 45 now makes them an index. The placeholder 9999-12-31 as a Unix time was a row in 1978, and is now omitted.
 - **Test:** `test_elapsed_time_keeps_its_unit` in `tests/forecasting/test_numeric_times.py`.
 - **Cost:** one comparison for each series and read.
+- **Expected to fail:** `test_parts_of_an_elapsed_time_may_be_in_any_order`, `test_first_row_of_an_elapsed_time_with_a_long_interval_keeps_its_slot`.

@@ -30,3 +30,19 @@ Two more cases are indistinguishable only with the state that the feed has:
   search for the last batch would find the position. It gives none in other files, and `build_batch` cannot be inverted. The feed refuses, and repeats no row.
 
 `test_ambiguous_file_is_reported` and `test_unknown_column_with_consecutive_values_is_reported` cover the four notices that were missing.
+
+These tests are expected to fail:
+
+| Input | Test |
+|---|---|
+| A cut last line | `test_cut_last_line_of_a_writer_that_has_exited_is_not_fed` |
+| An unterminated row that is then compressed | `test_unterminated_last_row_is_fed_with_follow_after_its_file_is_compressed` |
+| `eth0.1.csv` | `test_equal_file_of_a_port_with_the_number_1_is_fed` |
+| `eth0.2.csv` | `test_second_part_beside_its_stale_original_is_not_fed` |
+| A number after a date | `test_polls_of_each_busy_hour_are_one_series` |
+| A file with one row | `test_file_with_one_row_that_returns_as_another_file_is_fed_once` |
+| A reused inode | `test_longer_file_that_reuses_an_inode_is_fed_without_birth_times` |
+| An unknown text column | `test_unknown_id_column_divides_series_of_similar_levels` |
+| One first poll at midnight | `test_first_poll_at_midnight_ignores_a_local_hour` |
+| A copy with a few middle rows | `test_rotated_copy_with_a_few_middle_rows_is_not_fed` |
+| A lost read log | `test_feed_continues_without_its_read_log_after_a_file_was_deleted` |

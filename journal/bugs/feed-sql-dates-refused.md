@@ -7,3 +7,4 @@
 - **Test:** `test_sql_date_takes_the_clock_time_of_its_row` and `test_first_file_decides_that_later_polls_have_sql_dates` in `tests/forecasting/test_midnight_rows.py`.
 - **Regression:** At first only the first file decided, and needed three polls. The independent test of the fixes found that a shorter one disabled the clock for good. Two polls now suffice, in any file (`test_short_first_file_does_not_disable_sql_dates`).
 - **Open:** A single first poll has the bytes of a timestamp beside a local hour. If a later file disproves that reading, the feed stops.
+- **Expected to fail:** `test_single_first_poll_of_a_time_column_takes_its_hour`.

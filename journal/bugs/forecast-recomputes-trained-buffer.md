@@ -1,6 +1,6 @@
 # `forecast --job` computed a trained buffer again
 
-- **Found by** the independent testers, as a lead.
+- **Found by** the independent tests, as a lead.
 - **Showed as** forecasts that were off by 3.8, on a series with an amplitude of 9, for a layer that fills a non-persistent buffer from its first batch. Attributes and `evaluate` were affected too, also with a full-state export.
 - **Cause:** only the `state_dict` was loaded.
 - **Fix:** a full-state export's non-persistent buffers and attributes are loaded. A weights-only export lacks them, so a copy of the model trains on the example batch and gets the export's `state_dict` back. If its forecast then differs from an untrained copy's, the command asks for `--full-state`.

@@ -1,6 +1,6 @@
 # `forecast --job` refused a buffer that starts as `None`
 
-- **Found by:** The independent testers, as a lead.
+- **Found by:** The independent tests, as a lead.
 - **Symptom:** "only one of them has 1.offset".
 - **Cause:** Exports have such buffers, and a new model's `state_dict` does not.
 - **Fix:** The forecaster assigns them as a successor does.

@@ -13,3 +13,4 @@
 - **Tried and not kept:** calling a recorded hook on the joined gradients of the microbatches, and halting if that differs from its joined results. A prototype found the rare norm clip and passed a limit for each row. It also halted a correct limit for each row of a time-major tensor, since a hook does not say which dimension has the rows. An exact test must repeat the step with one microbatch, which needs the whole batch's activations in memory.
 - **Test:** `test_clip_that_only_a_later_batch_activates_trains_as_unsplit`.
 - **Cost:** two more comparisons in the trial of such a model. A norm limit that is never reached also costs the microbatches, and is refused with shards.
+- **Expected to fail:** `test_clip_in_a_rare_branch_trains_as_unsplit`.

@@ -1,6 +1,6 @@
 # `log verify` failed during a trim
 
-- **Found by:** The independent testers, as a lead.
+- **Found by:** The independent tests, as a lead.
 - **Symptom:** "first_step is 31, but the log starts at step 257", or "the segment file is absent", for an intact log.
 - **Cause:** The range of steps was read once, and a trim deleted its start.
 - **Fix:** An error counts only if the first step and the base snapshot are unchanged. Otherwise that log is verified again, in up to five attempts. Two logs are not compared at a step that one has since trimmed.

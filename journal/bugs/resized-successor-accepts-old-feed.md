@@ -7,3 +7,4 @@
 - **Open:** before `log resubmit` starts, the job and the state directory equal those of a second fine-tuning run from a pretrained file. Refusing both would break such programs, which the releases accept.
 - **Test:** `tests/feed/test_successor_guard.py`.
 - **Cost:** two more requests at the start of a feed.
+- **Expected to fail:** `test_successor_from_weights_without_metadata_refuses_the_old_producer`.

@@ -9,3 +9,4 @@
 - **Open, by analysis only:** Two states would do if the record became the next checkpoint once the retention floor has passed it. That needs checkpoint
   readers that accept a record, and a hard link, since the disk model lets a power loss drop both names of a rename between directories.
   It changes how a stage's only durable state is stored, for a case that is refused without a loss, so it was not built.
+- **Expected to fail:** `test_rollback_works_with_each_max_disk_mb_that_a_worker_accepts`.

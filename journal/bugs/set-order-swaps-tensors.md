@@ -12,3 +12,4 @@
 - **Coverage:** `make test` sets the variable for the test processes only. The workers and commands that they start have none, as on a fleet.
 - **Test:** `tests/executor/test_hash_seed.py`.
 - **Cost:** a worker's first template repeats the worker's imports. A replay that a program starts with another seed imports PyTorch again in each process.
+- **Expected to fail:** `test_workers_of_an_upgraded_job_with_different_hash_seeds_agree`, `test_successor_keeps_the_hash_seed`.

@@ -18,3 +18,4 @@
 - **No merge of flags is exact.** One model sets `high` and `low` independently, and another sets one only while both are clear. If shard 0 has a high row and shard 2 a low one, both models' shards report the same buffers. Without shards, the first ends with both flags, and the second with `high` alone. A halt would stop the second, whose result is right. Only running the shards in series gives both results.
 - **Test:** `test_accumulating_buffer_that_only_a_later_batch_changes_is_refused`, `test_count_of_rare_calls_has_all_shards`, `test_sum_that_is_independent_of_the_input_scale_is_refused`, `test_average_and_its_count_are_those_of_shard_0` and `test_search_for_accumulators_changes_no_bit` in `tests/compute/test_shards.py`.
 - **Cost:** that step runs the shard's passes four to seven times. Each shard that changes a custom buffer sends its state. A sharded stage with buffers, other than those of PyTorch's normalization layers, keeps a copy of a shard's payloads.
+- **Expected to fail:** `test_rare_sum_that_a_snapshot_has_changed_has_all_shards_or_is_refused[sum_rows]`.

@@ -14,3 +14,4 @@
 - **Tried and not kept, for a model with a clock:** naming every new number of a layer. A prototype halted both wrong models, with the clock in the layer or in the loss. It also halted a correct model whose clock decides whether it assigns a number that nothing reads, since the names are part of the voted payload. They would need a message outside the vote: `test_new_number_of_a_model_with_a_clock_trains_or_is_refused`.
 - **Test:** `tests/compute/test_stage_copies.py`, `test_model_trains_as_unsplit_or_is_refused[later_branch]`.
 - **Cost:** two more searches for changed attributes in each step. Their time was not measured.
+- **Expected to fail:** `test_rare_clamp_of_the_whole_gradient_trains_or_is_refused`.

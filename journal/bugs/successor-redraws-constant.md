@@ -9,3 +9,4 @@
 - **Numbers, and exports without `compute_version`,** have no digests. A number may be a start time, on which holders would disagree. So a successor with another seed or stage count builds its stage with a further seed, and if an attribute is random, builds the old stages and compares it. That costs at least one more build.
 - **Open:** an export without `compute_version` does not record its seed. No export records a `ModuleModel`'s split, on which its draws depend without `build_version`.
   No fix is possible from such an export: two jobs with different seeds that start from one weights file export the same bytes at step 0, and a successor is right for only one of them. Refusing every random attribute would refuse the successors that keep their seed, as the manual tells them to.
+- **Expected to fail:** `test_random_number_continues_or_is_refused_with_another_seed[True]`.

@@ -18,3 +18,4 @@
   healthy spares first, and left an unreachable one without a recorded stall. A reclaimed stage got one copy instead of two in
   `test_drain_prefers_deferred_learners_to_spares_whose_copies_stalled`, and was lost in a real run. A further attempt must count an unanswered
   probe as a stall for every stage.
+- **Expected to fail:** `test_crash_with_many_unreachable_spares[eight]`.

@@ -8,3 +8,4 @@
 - **Open:** the unsubmitted rows of a file that was removed before the upgrade cannot be parsed again, and keep their offset. A read log of version 5 from an unreleased build does not show which rule it had. A file whose first rows all have the zone UTC is not detected either. Each has an expected failure.
 - **Test:** `test_upgraded_feed_with_a_zone_column_averages_no_rows` in `tests/forecasting/test_time_notations.py`.
 - **Cost:** once, all series with that time column lose their history for later windows, and wait for 24 new rows.
+- **Expected to fail:** `test_upgraded_feed_averages_no_rows_of_a_removed_file`, `test_upgraded_feed_whose_first_zones_are_utc_averages_no_rows`, `test_read_log_of_version_5_with_a_zone_column_averages_no_rows`.

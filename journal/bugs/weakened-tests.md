@@ -1,0 +1,16 @@
+# Tests and checkers that were weakened (open)
+
+All were found by the review of weakened tests at 5548648.
+
+| Weakness | Now |
+|---|---|
+| The simulator's `stage_loss` and `failed_migration` had no updates | [Fixed](simulator-profiles-without-updates.md) |
+| A ticket that nobody had issued was accepted, and the test was changed to match | [Fixed](tickets-of-two-histories.md), and the test is restored |
+| The audit exempted a rollback's empty steps, and every `InvalidInputError` of a coordinator that was being replaced | Fixed in 1d4aaa3 and 29e626d. It accepts no empty step, and only the error for a removed name |
+| The sharded fault matrix was not in CI | Partly fixed in de9b485: `make test` runs `test_crash_phases.py` with shards, but no other file of `tests/faults` |
+| A missing program or package skipped a test | That fails with `CI=true` |
+| Five cases of consecutive series with an unknown id column were removed | Not restored. Series with different levels stop the feed, and [those with similar levels](feed-indistinguishable-inputs.md) are a known issue |
+| On separate machines, a heartbeat gap over 0.8 s counts as a fault, which raises the checker's limit from 5 to 30 s | Open, in `benchmarks/machines/observation.py` |
+| The tests that a slow call is left running accept one interruption | Open. One holder restarts the call by design, [to tell it from a hang](../slow-calls.md) |
+| The test of a flapping link adds drops until it has three demotions | Open. Its assertions on stalls and copies are unchanged |
+| The promises are not checked on 240 separate machines with the current code | Open. [Testing](../../docs/testing.md#results) has the commit of each run |
