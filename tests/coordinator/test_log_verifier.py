@@ -76,10 +76,7 @@ def test_choice_is_refused_with_a_remedy_if_a_log_is_newer_than_the_store(
         assert not machine.node.copy.pending_abandoned_terms
 
 
-@pytest.mark.parametrize("is_damaged", [False, True])
-def test_lost_queue_needs_a_choice_and_a_damaged_batch_only_its_producer(
-    fleet: StoppedFleet, is_damaged: bool
-) -> None:
+def stop_with_a_queued_batch(fleet: StoppedFleet) -> int:
     simulation, cluster = fleet.simulation, fleet.cluster
     fleet.boot_nodes(cluster.coordinators + cluster.workers, "current")
     fleet.get_leader()
@@ -87,6 +84,15 @@ def test_lost_queue_needs_a_choice_and_a_damaged_batch_only_its_producer(
     step = fleet.submit_batch("queued")
     simulation.scheduler.run_for(2)
     fleet.stop_nodes(cluster.coordinators)
+    return step
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_lost_queue_needs_a_choice_and_a_damaged_batch_only_its_producer(
+    fleet: StoppedFleet, is_damaged: bool
+) -> None:
+    simulation, cluster = fleet.simulation, fleet.cluster
+    step = stop_with_a_queued_batch(fleet)
     for node in cluster.coordinators:
         for _, _, path in list_pending_batches(node.disk):
             node.disk.truncate(path, 1) if is_damaged else node.disk.delete(path)
@@ -103,12 +109,7 @@ def test_producer_replaces_a_damaged_batch_after_several_starts(
     fleet: StoppedFleet, size_change: int
 ) -> None:
     simulation, cluster = fleet.simulation, fleet.cluster
-    fleet.boot_nodes(cluster.coordinators + cluster.workers, "current")
-    fleet.get_leader()
-    fleet.stop_nodes(cluster.workers)
-    step = fleet.submit_batch("queued")
-    simulation.scheduler.run_for(2)
-    fleet.stop_nodes(cluster.coordinators)
+    step = stop_with_a_queued_batch(fleet)
     for node in cluster.coordinators:
         _, _, path = max(list_pending_batches(node.disk))
         node.disk.truncate(path, 0)
@@ -125,12 +126,7 @@ def test_producer_replaces_a_damaged_batch_after_several_starts(
 
 def test_torn_batch_is_no_evidence_of_another_batch_and_is_deleted(fleet: StoppedFleet) -> None:
     simulation, cluster = fleet.simulation, fleet.cluster
-    fleet.boot_nodes(cluster.coordinators + cluster.workers, "current")
-    fleet.get_leader()
-    fleet.stop_nodes(cluster.workers)
-    step = fleet.submit_batch("queued")
-    simulation.scheduler.run_for(2)
-    fleet.stop_nodes(cluster.coordinators)
+    step = stop_with_a_queued_batch(fleet)
     for node in cluster.coordinators:
         node.disk.delete(max(list_pending_batches(node.disk))[2])
         write_pending_batch(node.disk, step, bytes(32), b"torn")

@@ -445,23 +445,25 @@ def test_paused_job_waits_for_disks_that_sync_the_state_slowly(
     assert command.result.step
 
 
-def test_cancelled_rollback_on_slow_disks_resumes_training_in_time(
-    simulation: Simulation, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def start_rollback_on_slow_disks(simulation: Simulation, monkeypatch: pytest.MonkeyPatch) -> int:
+    """Return the head once the rollback is pending."""
     delay_rollback_records(simulation, monkeypatch, MAX_PENDING_S + 15)
     RollbackCommand(simulation.cluster, 2)
     wait_until(simulation, lambda: get_state(simulation).get_pending_rollback())
-    head = simulation.history.head
+    return simulation.history.head
+
+
+def test_cancelled_rollback_on_slow_disks_resumes_training_in_time(
+    simulation: Simulation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    head = start_rollback_on_slow_disks(simulation, monkeypatch)
     assert wait_until(simulation, lambda: simulation.history.head > head, timeout_s=60) < RESUME_LIMIT_S
 
 
 def test_late_write_of_a_cancelled_rollback_leaves_no_file(
     simulation: Simulation, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    delay_rollback_records(simulation, monkeypatch, MAX_PENDING_S + 15)
-    RollbackCommand(simulation.cluster, 2)
-    wait_until(simulation, lambda: get_state(simulation).get_pending_rollback())
-    head = simulation.history.head
+    head = start_rollback_on_slow_disks(simulation, monkeypatch)
     wait_until(simulation, lambda: simulation.history.head > head, timeout_s=RESUME_LIMIT_S)
     stop_feed(simulation)
     simulation.scheduler.run_for(20)

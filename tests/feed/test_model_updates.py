@@ -113,6 +113,13 @@ def test_batch_whose_reply_is_lost_during_an_update_is_submitted_once(run_feed):
         assert client.list_values() == [*range(1000, 1008), *range(2008, 2016)]
 
 
+def assert_restored_job_gets_all_rows(client, job, spool, run_feed):
+    (spool / "a.csv").unlink()
+    client.update_job(job)
+    run_feed(client)
+    assert client.list_values() == list(range(1000, 1016))
+
+
 def test_feed_with_other_model_code_stops_and_loses_no_row(spool, run_feed):
     client = FakeClient(job := create_offset_job(0))
     client.actions[2] = lambda: client.update_job(job, "other digest")
@@ -120,10 +127,7 @@ def test_feed_with_other_model_code_stops_and_loses_no_row(spool, run_feed):
         with pytest.raises(InvalidInputError, match="revision 1 has other model code"):
             run_feed(client)
         assert len(client.batches) == 2
-    (spool / "a.csv").unlink()
-    client.update_job(job)
-    run_feed(client)
-    assert client.list_values() == list(range(1000, 1016))
+    assert_restored_job_gets_all_rows(client, job, spool, run_feed)
 
 
 @pytest.mark.parametrize("change", ["class", "options", "package", "library"])
@@ -147,10 +151,7 @@ def test_update_that_the_process_cannot_follow_rejects_no_row(spool, run_feed, m
     with pytest.raises(InvalidInputError, match="revision 1"):
         run_feed(client)
     assert len(client.batches) == 2
-    (spool / "a.csv").unlink()
-    client.update_job(job)
-    run_feed(client)
-    assert client.list_values() == list(range(1000, 1016))
+    assert_restored_job_gets_all_rows(client, job, spool, run_feed)
 
 
 def test_feed_refuses_to_start_with_another_helper_module(spool, run_feed, tmp_path, monkeypatch):

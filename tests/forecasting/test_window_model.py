@@ -343,11 +343,17 @@ class MixedStateForecaster(LateForecaster):
         return MixedState(self.kind == "used")
 
 
+def train_one_step(model_class, tmp_path, data_path, **options):
+    model = f"{__name__}:{model_class.__name__}"
+    job = replace(create_job(**options), model=model, microbatch_count=1, stage_count=1)
+    save_config(job_path := tmp_path / "job.toml", job)
+    (pipeline := start_pipeline(job)).run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+    return pipeline, job_path
+
+
 @pytest.mark.parametrize("kind", ["used", "unused"])
 def test_trained_state_in_the_attribute_of_the_training_rows_is_refused(tmp_path, data_path, kind):
-    job = replace(create_job(kind=kind), model=f"{__name__}:MixedStateForecaster", microbatch_count=1)
-    save_config(job_path := tmp_path / "job.toml", job := replace(job, stage_count=1))
-    (pipeline := start_pipeline(job)).run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+    pipeline, job_path = train_one_step(MixedStateForecaster, tmp_path, data_path, kind=kind)
     pipeline.export(full_state := tmp_path / "full_state", full_state=True)
     with pytest.raises(InvalidInputError, match="separate") if kind == "used" else contextlib.nullcontext():
         load_forecaster(full_state, job_path)
@@ -373,9 +379,7 @@ class PatchStateForecaster(FeatureForecaster):
 
 
 def test_forecast_omits_a_state_with_several_rows_for_each_training_row(tmp_path, data_path):
-    job = replace(create_job(), model=f"{__name__}:PatchStateForecaster", microbatch_count=1, stage_count=1)
-    save_config(job_path := tmp_path / "job.toml", job)
-    (pipeline := start_pipeline(job)).run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+    pipeline, job_path = train_one_step(PatchStateForecaster, tmp_path, data_path)
     forecaster = load_forecaster(pipeline.export(tmp_path / "full_state", full_state=True), job_path)
     assert forecaster.predict_values(np.ones((3, 24))).shape == (3, 4)
 
@@ -398,9 +402,7 @@ class FlaggedStateForecaster(FeatureForecaster):
 
 
 def test_forecast_omits_the_flag_of_the_state_of_the_training_rows(tmp_path, data_path):
-    job = replace(create_job(), model=f"{__name__}:FlaggedStateForecaster", microbatch_count=1, stage_count=1)
-    save_config(job_path := tmp_path / "job.toml", job)
-    (pipeline := start_pipeline(job)).run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+    pipeline, job_path = train_one_step(FlaggedStateForecaster, tmp_path, data_path)
     forecaster = load_forecaster(pipeline.export(tmp_path / "full_state", full_state=True), job_path)
     assert forecaster.predict_values(np.ones((3, 24))).shape == (3, 4)
     assert [change.name for change in forecaster.find_changes().values()] == ["step_count", "training"]

@@ -5,21 +5,19 @@ import statistics
 import pytest
 
 from tests.known_bugs.stalls import assert_no_stall, measure_normal_step
-from tests.simulation.settings import Settings
-from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
-from tests.simulation.test_planned_changes import are_released, create_stage_with_slow_checkpoints
+from tests.simulation.simulation import STALL_LIMIT_S
+from tests.simulation.test_planned_changes import (
+    are_released,
+    create_job_with_long_steps,
+    create_stage_with_slow_checkpoints,
+)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the successor still lags at the deadline")
 def test_drain_with_a_notice_of_under_three_steps() -> None:
     """A step takes 25 s. The notice of 60 s arrives 2 s before a commit."""
-    settings = Settings(server_count=5, holders_per_stage=2, max_pending_batches=4)
-    with create_simulation(settings=settings) as simulation:
+    with create_job_with_long_steps(step_time_s=25) as simulation:
         cluster = simulation.cluster
-        simulation.warm_up()
-        for node in cluster.workers:
-            if node not in cluster.get_holders(1):
-                node.compute_slowdown = 25 / settings.shape.step_compute_s
         for _ in range(2):  # The leader needs some samples of the new step time.
             simulation.service_times_s.clear()
             simulation.wait_until(lambda: len(simulation.service_times_s) >= 5, 200, "scenario", "5 steps")

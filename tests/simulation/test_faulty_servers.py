@@ -11,7 +11,7 @@ from tests.simulation.network import LinkFault
 from tests.simulation.operations import Operations
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.settings import Settings
-from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
+from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
 
 TWO_HOLDERS = Settings(ModelShape(3, 3, False, 2048, 0.02, 0), server_count=8, holders_per_stage=2)
 
@@ -131,14 +131,18 @@ def test_leader_that_is_cut_off_from_holders_reports_no_halt(seed: int, stages: 
         assert simulation.scheduler.coverage["halted"] == 0
 
 
+def start_step_with_a_tie(simulation: Simulation) -> None:
+    simulation.warm_up()
+    stop_feed(simulation)
+    simulation.cluster.get_holders(0)[0].has_faulty_processor = True
+    resume_feed(simulation)
+    wait_for_setup(simulation, lambda: simulation.scheduler.coverage["stage_stuck"], "an extra holder")
+
+
 def test_cut_off_holder_is_replaced_in_a_step_that_also_had_a_tie() -> None:
     with create_simulation(settings=Settings(server_count=9, holders_per_stage=2)) as simulation:
         cluster = simulation.cluster
-        simulation.warm_up()
-        stop_feed(simulation)
-        cluster.get_holders(0)[0].has_faulty_processor = True
-        resume_feed(simulation)
-        wait_for_setup(simulation, lambda: simulation.scheduler.coverage["stage_stuck"], "an extra holder")
+        start_step_with_a_tie(simulation)
         isolated = frozenset([cluster.get_holders(1)[1].name])
         workers = frozenset(node.name for node in cluster.workers)
         cluster.network.add_fault(LinkFault(workers, isolated, loss_probability=1.0))
@@ -148,11 +152,7 @@ def test_cut_off_holder_is_replaced_in_a_step_that_also_had_a_tie() -> None:
 def test_stage_without_a_quorum_takes_the_extra_holder_of_a_resolved_tie() -> None:
     with create_simulation(settings=Settings(server_count=6, holders_per_stage=2)) as simulation:
         cluster = simulation.cluster
-        simulation.warm_up()
-        stop_feed(simulation)
-        cluster.get_holders(0)[0].has_faulty_processor = True
-        resume_feed(simulation)
-        wait_for_setup(simulation, lambda: simulation.scheduler.coverage["stage_stuck"], "an extra holder")
+        start_step_with_a_tie(simulation)
         crashed = cluster.get_holders(1)[1]
         cluster.network.add_fault(
             LinkFault(frozenset([crashed.name]), None, lambda m: isinstance(m, Vote), 1.0)

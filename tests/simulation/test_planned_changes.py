@@ -57,14 +57,21 @@ def test_staggered_drains_with_slow_disks(monkeypatch: pytest.MonkeyPatch) -> No
         assert_no_stall(simulation, normal_step_s)
 
 
-def test_drain_during_a_long_step() -> None:
+@contextlib.contextmanager
+def create_job_with_long_steps(step_time_s: float) -> Iterator[Simulation]:
     settings = Settings(server_count=5, holders_per_stage=2, max_pending_batches=4)
     with create_simulation(settings=settings) as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
         for node in cluster.workers:
             if node not in cluster.get_holders(1):
-                node.compute_slowdown = 14 / settings.shape.step_compute_s
+                node.compute_slowdown = step_time_s / settings.shape.step_compute_s
+        yield simulation
+
+
+def test_drain_during_a_long_step() -> None:
+    with create_job_with_long_steps(step_time_s=14) as simulation:
+        cluster = simulation.cluster
         measure_normal_step(simulation)  # The leader needs some samples of the new step time.
         normal_step_s = measure_normal_step(simulation)
         simulation.scheduler.run_for(9)

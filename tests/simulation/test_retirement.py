@@ -37,40 +37,31 @@ def test_leaver_returns_when_only_one_holder_confirms_its_retirement() -> None:
         simulation.require_progress("crash")
 
 
+def assert_leaver_keeps_its_executor(is_retirement_cancelled: bool) -> None:
+    trace: list[str] = []
+    with create_simulation(settings=Settings(server_count=6), trace=trace.append) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        stop_feed(simulation)
+        leaver, *crashed = cluster.get_holders(0)
+        executor = cluster.executors[leaver.name]
+        for node in crashed:
+            cluster.kill_node(node)
+        Operations(simulation).drain_worker(leaver, 600, is_signal=False)
+        simulation.scheduler.run_for(5)
+        assert any("retirement_cancelled" in line for line in trace) == is_retirement_cancelled
+        assert simulation.history.members[leaver.name].role is Role.HOLDER
+        assert cluster.executors[leaver.name] is executor
+
+
 # As if the crashes followed the probe.
 @mock.patch.multiple(Readiness, _has_passed=lambda *_: True, has_reached_holders=lambda *_: True)
 def test_leaver_that_returns_has_kept_its_state_in_memory() -> None:
-    trace: list[str] = []
-    with create_simulation(settings=Settings(server_count=6), trace=trace.append) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        stop_feed(simulation)
-        leaver, *crashed = cluster.get_holders(0)
-        executor = cluster.executors[leaver.name]
-        for node in crashed:
-            cluster.kill_node(node)
-        Operations(simulation).drain_worker(leaver, 600, is_signal=False)
-        simulation.scheduler.run_for(5)
-        assert any("retirement_cancelled" in line for line in trace)
-        assert simulation.history.members[leaver.name].role is Role.HOLDER
-        assert cluster.executors[leaver.name] is executor
+    assert_leaver_keeps_its_executor(is_retirement_cancelled=True)
 
 
 def test_leaver_stays_if_the_other_holders_crash_before_the_readiness_probe() -> None:
-    trace: list[str] = []
-    with create_simulation(settings=Settings(server_count=6), trace=trace.append) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        stop_feed(simulation)
-        leaver, *crashed = cluster.get_holders(0)
-        executor = cluster.executors[leaver.name]
-        for node in crashed:
-            cluster.kill_node(node)
-        Operations(simulation).drain_worker(leaver, 600, is_signal=False)
-        simulation.scheduler.run_for(5)
-        assert not any("retirement_cancelled" in line for line in trace)
-        assert simulation.history.members[leaver.name].role is Role.HOLDER
-        assert cluster.executors[leaver.name] is executor
+    assert_leaver_keeps_its_executor(is_retirement_cancelled=False)
 
 
 def test_drain_after_undetected_crashes_keeps_the_stage_with_the_readiness_probe() -> None:
