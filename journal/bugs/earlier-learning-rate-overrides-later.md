@@ -6,3 +6,5 @@
 - **Fix:** A pending rollback postpones no control. If the control changes the rollback's step, that step starts again.
 - **Test:** `test_last_learning_rate_applies_from_the_first_step_after_a_pause` in `tests/coordinator/test_rollback_requests.py`.
 - **Cost:** None.
+- **The first reproduction** no longer reaches its trigger: it waits for the batch that a pending rollback queued, and a rollback now only reserves its step.
+  Without that wait, it passes on real processes, and all five steps use 0.01.
