@@ -14,6 +14,7 @@
 - **First version:** it also padded over stored bytes. The independent test of the fix made reads fail for 30 s on a single coordinator whose mirror
   had stopped growing, and the repair zeroed the only copy of five steps.
 - **Still open:** a repair that ends inside the bad block, before the file's end, fails. That is so if the source lacks a torn last entry, or
-  if one download has fewer entries than the block. The mirror's block also stays unreadable if two of the scrub's ranges share it.
-  `test_bad_blocks.py` has an expected failure for each. The torn entry could be rebuilt from `pending/`, and the ranges could overlap; neither was attempted.
+  if one download has fewer entries than the block.
+  `test_bad_blocks.py` has an expected failure for each. The torn entry could be rebuilt from `pending/`, which was not attempted.
+- **Later:** the mirror [now rewrites a block that two of the scrub's ranges share](mirror-keeps-unreadable-block.md).
 - **Expected to fail:** `test_unreadable_block_with_a_torn_entry_is_rewritten`, `test_unreadable_block_of_the_mirror_is_rewritten_in_two_ranges`, `test_unreadable_block_is_rewritten_after_a_start[1-*]`.

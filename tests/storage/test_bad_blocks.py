@@ -83,12 +83,35 @@ def test_unreadable_block_with_a_torn_entry_is_rewritten(tmp_path):
     assert block.is_repaired and writer.last_step == len(ENTRIES) - 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither write covers the block")
 def test_unreadable_block_of_the_mirror_is_rewritten_in_two_ranges(tmp_path):
-    file_system, writer, _ = create_log(tmp_path)
+    file_system, writer, expected = create_log(tmp_path)
     (mirror := LogMirror(file_system)).store_entries(writer, ENTRIES)
-    block = BadBlock(file_system, get_segment_path(MIRROR_DIRECTORY, 1), writer.segments.find_offset(26))
+    block = BadBlock(
+        file_system, path := get_segment_path(MIRROR_DIRECTORY, 1), writer.segments.find_offset(26)
+    )
     for entries in (ENTRIES[:25], ENTRIES[25:]):
         with contextlib.suppress(OSError):
             mirror.store_entries(writer, entries)
-    assert block.is_repaired
+    assert block.is_repaired and (tmp_path / path).read_bytes() == expected
+
+
+@pytest.mark.parametrize("range_size", [1, 2, 7])
+def test_each_unreadable_block_of_the_mirror_is_rewritten_in_one_pass(tmp_path, range_size):
+    _, writer, expected = create_log(tmp_path)
+    LogMirror(LocalFileSystem(tmp_path)).store_entries(writer, ENTRIES)
+    for offset in range(0, len(expected), BLOCK_SIZE):
+        file_system = LocalFileSystem(tmp_path)
+        block = BadBlock(file_system, path := get_segment_path(MIRROR_DIRECTORY, 1), offset)
+        for start in range(0, len(ENTRIES), range_size):
+            LogMirror(file_system).store_entries(writer, ENTRIES[start : start + range_size])
+        assert block.is_repaired and (tmp_path / path).read_bytes() == expected
+
+
+def test_damaged_entry_after_the_range_does_not_replace_its_copy_in_the_mirror(tmp_path):
+    file_system, writer, expected = create_log(tmp_path)
+    (mirror := LogMirror(file_system)).store_entries(writer, ENTRIES)
+    file_system.write(SEGMENT, offset := writer.segments.find_offset(26), [bytes(8)])
+    BadBlock(file_system, path := get_segment_path(MIRROR_DIRECTORY, 1), offset)
+    with pytest.raises(OSError, match="Input/output"):
+        mirror.store_entries(writer, ENTRIES[:25])
+    assert (tmp_path / path).read_bytes() == expected

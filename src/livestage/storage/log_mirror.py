@@ -7,8 +7,8 @@ import contextlib
 
 from livestage.protocol.environment import FileSystem
 from livestage.storage import log_format
-from livestage.storage.files import write_over_bad_sector
-from livestage.storage.log_format import HEADER_SIZE, LogDamageError, LogEntry
+from livestage.storage.files import BLOCK_SIZE, write_over_bad_sector
+from livestage.storage.log_format import HEADER_SIZE, LogDamageError, LogEntry, UnreadableEntryError
 from livestage.storage.log_segments import LogSegments
 from livestage.storage.log_writer import LogWriter
 
@@ -28,17 +28,27 @@ class LogMirror:
         """Write those of `entries`, which are intact in `log`, that the mirror lacks."""
         self._file_system.create_directory(MIRROR_DIRECTORY)
         writes: list[tuple[str, int, bytearray]] = []
+        unreadable_step: int | None = None
         for entry in entries:
             step, data = entry.record.step, b"".join(log_format.encode_entry(entry))
             offset = log.segments.find_offset(step)
-            with contextlib.suppress(LogDamageError, OSError):
+            try:
                 if bytes(self._segments.read_bytes(step, offset, len(data))) == data:
                     continue
+            except UnreadableEntryError:
+                unreadable_step = step
+            except (LogDamageError, OSError):
+                pass
             path = log_format.get_segment_path(MIRROR_DIRECTORY, step)
             if writes and (writes[-1][0], writes[-1][1] + len(writes[-1][2])) == (path, offset):
                 writes[-1][2].extend(data)  # Only a write of all its entries replaces an unreadable block.
             else:
                 writes.append((path, offset, bytearray(data)))
+        if unreadable_step is not None and unreadable_step == entries[-1].record.step:
+            _, offset, contents = writes[-1]
+            contents.extend(
+                _read_following_bytes(log, unreadable_step, -(offset + len(contents)) % BLOCK_SIZE)
+            )
         for path, offset, contents in writes:
             write_over_bad_sector(self._file_system, path, offset, [contents])
 
@@ -74,6 +84,16 @@ class LogMirror:
             for start in self._segments.list_segment_starts():
                 if first_kept_step is None or start < first_kept_step:
                     self._file_system.delete(log_format.get_segment_path(MIRROR_DIRECTORY, start))
+
+
+def _read_following_bytes(log: LogWriter, step: int, size: int) -> bytes:
+    """Return up to `size` bytes of the intact entries that follow `step` in its segment of `log`."""
+    data = b""
+    end_step = min(log.last_step + 1, log_format.get_segment_start(step) + log_format.STEPS_PER_SEGMENT)
+    with contextlib.suppress(LogDamageError):
+        while len(data) < size and (step := step + 1) < end_step:
+            data += b"".join(log_format.encode_entry(log.segments.read_entry(step)))
+    return data[:size]
 
 
 def _read_entry(segments: LogSegments, step: int, offset: int) -> tuple[LogEntry, int]:
