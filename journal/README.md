@@ -698,6 +698,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An unreadable block at the end of a segment was never repaired](bugs/bad-block-at-segment-end.md)
 - [`log resubmit` could not pass a batch that the successor's schema rejects](bugs/resubmit-stops-at-other-schema.md)
 - [`log copy` failed on a mount point](bugs/log-copy-into-mount-point.md)
+- [The mirror silently kept an unreadable block](bugs/mirror-keeps-unreadable-block.md)
+- [`log verify` passed a base snapshot with a damaged header](bugs/log-verify-skips-unreadable-base.md)
+- [`renew` disconnected holders that had left the fleet file](bugs/renew-disconnects-unlisted-servers.md)
+- [An unconfirmed `log copy` wrote to the parent of a mount point](bugs/unconfirmed-copy-in-parent-directory.md)
 - [A returning etcd member stops a majority from old images (open)](bugs/etcd-member-returns-after-restore.md)
 - [A bad sector in a snapshot's header killed a coordinator](bugs/bad-sector-in-snapshot-header.md)
 - [A repeated batch was refused after an update of the batch schema](bugs/repeat-refused-after-schema-update.md)

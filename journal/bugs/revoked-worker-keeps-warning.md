@@ -7,4 +7,5 @@
 - **Test:** `test_revoked_worker_does_not_count_as_registered`.
 - **Open,** found by the independent test of this fix: a worker that left the fleet file has only its key revoked, and still counts. No fix was attempted.
   A reissue, or a removal and a new addition, stores the same entry for a server that should run, so counting it would hide a real warning.
+  Nor does `removed` in `obsolete-keys.toml` serve: an addition neither deletes the entry nor asks for a new copy of that file.
   The leader would need a list of the removed names. Test: `test_worker_that_left_the_fleet_file_does_not_count_as_registered`.

@@ -2,13 +2,14 @@
 
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from livestage.client import log_transfer
 from livestage.client.errors import UnavailableError
-from livestage.client.log_sources import DirectoryLog, verify_sources
+from livestage.client.log_sources import ClusterLog, DirectoryLog, verify_sources
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.api import LogInfo
 from livestage.protocol.errors import InvalidInputError
@@ -103,6 +104,34 @@ def test_copy_into_an_empty_directory_neither_replaces_it_nor_writes_to_its_pare
     assert directory.stat().st_ino == inode and not (directory / log_transfer.STAGING_DIRECTORY).exists()
     (result,) = verify_sources([DirectoryLog(directory, lambda *_: None)], lambda *_: None)
     assert (result.first_step, result.last_step, result.problem) == (client.first_step, STEP_COUNT, None)
+
+
+def test_unconfirmed_copy_stays_in_an_existing_directory_and_allows_a_repeat(
+    tmp_path, create_client, monkeypatch
+):
+    """The parent of a mount point can be read-only."""
+    client, directory = create_client(0), tmp_path / "volumes/copy"
+    directory.mkdir(parents=True)
+    with monkeypatch.context() as patch:
+        patch.setattr(log_transfer, "_compare_manifests", Mock(side_effect=UnavailableError("no majority")))
+        with pytest.raises(UnavailableError, match=f"up to step {STEP_COUNT} to .*copy/unconfirmed"):
+            log_transfer.copy_log(client, directory, None)
+    assert list(directory.parent.iterdir()) == [directory] and not (directory / "manifest.json").exists()
+    assert log_transfer.copy_log(client, directory, None) == STEP_COUNT
+    sources = [DirectoryLog(path, lambda *_: None) for path in (directory, directory / "unconfirmed")]
+    results = verify_sources(sources, lambda *_: None)
+    assert [(result.last_step, result.problem) for result in results] == [(STEP_COUNT, None)] * 2
+
+
+def test_verify_reads_a_base_snapshot_whose_step_the_coordinator_cannot_read(tmp_path, monkeypatch):
+    """A trim of a short log deletes no step, so `first_step` does not show that it has a base snapshot."""
+    client = Mock(**{"get_log_info.return_value": LogInfo(1, STEP_COUNT, None)})
+    source = ClusterLog(client, lambda *_: None, "core")
+    monkeypatch.setattr(log_transfer, "_download_file", Mock(side_effect=InvalidInputError("no such file")))
+    assert source.get_base_snapshot(tmp_path) is None
+    monkeypatch.setattr(log_transfer, "_download_file", lambda _, __, path, ___: path.write_bytes(bytes(16)))
+    with pytest.raises(InvalidInputError, match="cannot be read"):
+        source.get_base_snapshot(tmp_path)
 
 
 def test_failed_copy_leaves_an_empty_directory_empty(tmp_path, create_client):

@@ -16,6 +16,7 @@ from livestage.protocol.nodes import CoordinatorConfig
 from livestage.provisioning.etcd_config import ETCD_JOIN_CONFIG_NAME, ETCD_NEW_CONFIG_NAME, write_etcd_config
 from livestage.provisioning.etcd_membership import EtcdMembership
 from livestage.provisioning.fleet import FLEET_NAME, FleetConfig, update_fleet
+from livestage.provisioning.renewal import Renewal, Step
 from livestage.testbed.cluster import LocalCluster
 from livestage.testbed.etcd import LocalEtcd, query_member, wait_until_ready
 from livestage.testbed.namespaces import run_isolated
@@ -147,6 +148,27 @@ def test_history_lists_a_coordinator_that_the_leader_does_not_name(tmp_path):
         change_coordinators(cluster)
         config_path.write_bytes(old_config)
         assert [item["coordinator"] for item in read_json("history", "show", cluster=cluster)] == names
+
+
+@pytest.mark.cluster
+def test_renewal_waits_for_servers_of_the_job_that_left_the_fleet_file(tmp_path):
+    def run_renewal(*skipped_names):
+        """Return the result once every listed server has loaded its files."""
+        result = Renewal(tmp_path).run_next_step(skipped_names, False)
+        return all("not in the fleet file" in item.description for item in result.blocking) and result
+
+    with LocalCluster(tmp_path, create_job(), 2, coordinator_count=3, store="sqlite") as cluster:
+        cluster.wait_for_holders()
+        fleet = load_config(tmp_path / FLEET_NAME, FleetConfig)
+        names = {fleet.workers[-1].name, fleet.coordinators[-1].name}
+        update_fleet(
+            tmp_path, replace(fleet, workers=fleet.workers[:-1], coordinators=fleet.coordinators[:-1])
+        )
+        assert run_renewal().step is Step.TRUST
+        result = cluster.wait_until(run_renewal)
+        assert (result.step, {item.credential.name for item in result.blocking}) == (Step.TRUST, names)
+        result = run_renewal(*names)
+        assert (result.step, {item.credential.name for item in result.skipped}) == (Step.ISSUE, names)
 
 
 @pytest.mark.cluster

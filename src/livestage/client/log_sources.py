@@ -151,10 +151,15 @@ class ClusterLog:
             steps = steps[len(entries) :]
 
     def get_base_snapshot(self, scratch_directory: Path) -> Path | None:
-        if self._client.get_log_info(self._coordinator).base_step is None:
-            return None
-        download_base_snapshot(self._client, scratch_directory / BASE_SNAPSHOT_FILE, self._coordinator)
-        return scratch_directory / BASE_SNAPSHOT_FILE
+        """Always request the file: `LogInfo.base_step` is also `None` if its header is damaged."""
+        path = scratch_directory / BASE_SNAPSHOT_FILE
+        try:
+            download_base_snapshot(self._client, path, self._coordinator)
+        except InvalidInputError:
+            if path.exists():
+                raise
+            return None  # The coordinator has no such file.
+        return path
 
     def check_initial_snapshot(self) -> bytes:
         with tempfile.TemporaryDirectory(prefix="livestage-verify-") as scratch_directory:

@@ -32,10 +32,10 @@ T = TypeVar("T")
 POLL_INTERVAL_S = 0.2
 PEER_TIMEOUT_S = 2.0
 MAX_COPY_ATTEMPT_COUNT = 3
-UNCONFIRMED_SUFFIX = ".unconfirmed"
+UNCONFIRMED_NAME = "unconfirmed"
 STAGING_DIRECTORY = ".log-copy.tmp"
-_IGNORED_NAMES = {STAGING_DIRECTORY, "lost+found"}
-"""Left by a killed copy, and created with a volume's file system."""
+_IGNORED_NAMES = {STAGING_DIRECTORY, UNCONFIRMED_NAME, "lost+found"}
+"""Left by a killed or an unconfirmed copy, and created with a volume's file system."""
 MIN_VERIFICATION_BYTES_PER_S = 20e6
 """Sets how long the client waits while a coordinator checks or copies a snapshot."""
 
@@ -80,12 +80,15 @@ def _write_unconfirmed_copy(
     output_directory: Path,
     on_progress: Callable[[int, int], None] | None,
 ) -> str:
-    """Copy the log of a leader without a status to a sibling of `output_directory`. Describe the outcome.
+    """Copy the log of a leader without a status beside or below `output_directory`. Describe the outcome.
 
     That log can be the last one. But a deposed leader answers alike, so the copy never counts as a success.
     """
-    directory = Path(f"{output_directory.resolve()}{UNCONFIRMED_SUFFIX}")
+    directory = Path(f"{output_directory.resolve()}.{UNCONFIRMED_NAME}")
     try:
+        if output_directory.is_dir():  # Its parent can be read-only, or on another disk.
+            (directory := output_directory.resolve() / UNCONFIRMED_NAME).mkdir(mode=0o700, exist_ok=True)
+            LocalFileSystem(directory.parent).sync_directory("")
         _check_output_directory(directory)
         step = _write_copy(
             client, manifest, client.get_log_info(), directory, on_progress, is_confirmed=False

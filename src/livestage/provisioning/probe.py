@@ -11,7 +11,7 @@ from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole
 
 PROBE_TIMEOUT_S = 3.0
-_PROBE_NAME = "renewal-probe"
+PROBE_NAME = "renewal-probe"
 
 
 def create_probe_context(authority: CertificateAuthority) -> ssl.SSLContext:
@@ -20,7 +20,7 @@ def create_probe_context(authority: CertificateAuthority) -> ssl.SSLContext:
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
     with tempfile.TemporaryDirectory() as directory:
-        tls = authority.issue_certificate(_PROBE_NAME, CertificateRole.OPERATOR, Path(directory))
+        tls = authority.issue_certificate(PROBE_NAME, CertificateRole.OPERATOR, Path(directory))
         context.load_cert_chain(tls.certificate, tls.key)
     return context
 

@@ -10,12 +10,16 @@ import dataclasses
 import enum
 import shutil
 import ssl
+import tempfile
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from livestage.protocol.errors import InvalidInputError
+from livestage.client.api_client import ApiClient
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.nodes import ClientConfig
+from livestage.protocol.status import ClusterStatus
 from livestage.provisioning.credentials import (
     AUTHORITY_DIRECTORY,
     Credential,
@@ -25,7 +29,7 @@ from livestage.provisioning.credentials import (
 from livestage.provisioning.fleet import load_applied_fleet, sync_directories
 from livestage.provisioning.fleet_config import join_address
 from livestage.provisioning.obsolete_keys import record_key_ids
-from livestage.provisioning.probe import create_probe_context, probe_server
+from livestage.provisioning.probe import PROBE_NAME, create_probe_context, probe_server
 from livestage.storage.files import LocalFileSystem, lock_directory, write_file_atomically
 from livestage.transport.certificates import (
     AUTHORITY_CERTIFICATE_NAME,
@@ -36,6 +40,8 @@ from livestage.transport.identity import CertificateRole
 
 _STEP_PATH = f"{AUTHORITY_DIRECTORY}/renewal/step"
 _PROBE_THREAD_COUNT = 64
+_STATUS_TIMEOUT_S = 10.0
+"""Covers an election after the restart of an etcd member."""
 
 
 class Step(enum.IntEnum):
@@ -73,17 +79,19 @@ class Renewal:
 
     def run_next_step(self, skipped_names: Collection[str], should_skip_unreachable: bool) -> RenewalResult:
         """Write the next step's files, unless a server that is not skipped lacks those of the current one."""
-        if unknown_names := set(skipped_names) - {credential.name for credential in self._credentials}:
-            raise InvalidInputError(f"skip = {sorted(unknown_names)}: not a node of the fleet")
         with lock_directory(self._directory / AUTHORITY_DIRECTORY):
             if (step := self._read_step()) is None:
+                self._check_skipped_names(skipped_names, ())
                 self._create_authorities()
                 self._start_step(Step.TRUST)
                 return RenewalResult(Step.TRUST, [], [])
             self._write_files(step)
+            problems = self._probe_servers(step)
+            problems += self._find_unlisted_servers(problems)
+            self._check_skipped_names(skipped_names, problems)
             blocking: list[ServerProblem] = []
             skipped: list[ServerProblem] = []
-            for problem in self._probe_servers(step):
+            for problem in problems:
                 is_absent = should_skip_unreachable and problem.is_unreachable
                 (skipped if is_absent or problem.credential.name in skipped_names else blocking).append(
                     problem
@@ -99,6 +107,13 @@ class Renewal:
 
     def has_expired_certificates(self, step: Step) -> bool:
         return step is Step.TRUST and self._load_authorities(AUTHORITY_DIRECTORY)[0].has_expired()
+
+    def _check_skipped_names(
+        self, skipped_names: Collection[str], problems: Collection[ServerProblem]
+    ) -> None:
+        credentials = [*self._credentials, *(problem.credential for problem in problems)]
+        if unknown_names := set(skipped_names) - {credential.name for credential in credentials}:
+            raise InvalidInputError(f"skip = {sorted(unknown_names)}: not a node of the fleet")
 
     def _read_step(self) -> Step | None:
         path = self._directory / _STEP_PATH
@@ -160,6 +175,47 @@ class Renewal:
                 self._credentials,
             )
             return [problem for problem in problems if problem is not None]
+
+    def _find_unlisted_servers(self, probe_problems: Collection[ServerProblem]) -> list[ServerProblem]:
+        """Return the job's stage members and coordinators that the fleet file lacks. They get no files."""
+        failed = {problem.credential for problem in probe_problems}
+        has_coordinator = any(
+            item.role is CertificateRole.COORDINATOR and item not in failed for item in self._credentials
+        )
+        if not has_coordinator or (status := self._fetch_status()) is None:
+            return []
+        listed = {(item.name, item.role) for item in self._credentials}
+        workers = [worker for worker in status.workers if worker.stage is not None]
+        return [
+            ServerProblem(
+                Credential(server.name, role, self._directory / "nodes" / server.name),
+                f"is still a {duty}, but is not in the fleet file and gets no new files: {advice}",
+                is_unreachable=not server.is_live,
+            )
+            for role, servers, duty, advice in (
+                (CertificateRole.WORKER, workers, "member of a stage", "drain it, or add it again"),
+                (
+                    CertificateRole.COORDINATOR,
+                    status.coordinators,
+                    "coordinator",
+                    "run `change-coordinators`",
+                ),
+            )
+            for server in servers
+            if (server.name, role) not in listed and not server.is_revoked
+        ]
+
+    def _fetch_status(self) -> ClusterStatus | None:
+        """Return `None` without a leader. A renewal must work then too, as after the expiry."""
+        authority = CertificateAuthority.load(self._directory / AUTHORITY_DIRECTORY)
+        endpoints = tuple(coordinator.get_endpoint() for coordinator in self.fleet.coordinators)
+        with tempfile.TemporaryDirectory() as directory:
+            try:
+                tls = authority.issue_certificate(PROBE_NAME, CertificateRole.OPERATOR, Path(directory))
+                with ApiClient(ClientConfig(tls=tls, coordinators=endpoints), _STATUS_TIMEOUT_S) as client:
+                    return client.get_status()
+            except LivestageError:
+                return None
 
 
 class _ServerCheck:
