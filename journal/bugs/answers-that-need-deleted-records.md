@@ -27,6 +27,9 @@ Each has two states, A and B. A result that is right in one is wrong in the othe
 | The other | Any lower number: in A, `a` submits X again | Omitting X loses it in B |
 | What the command does | It submits every batch, and says that no number was carried over | It names the step, exits with 1, and leaves X in the directory |
 
+Carrying over only the committed numbers was rejected, unbuilt. X could still repeat, and a producer that follows the released advice, and starts new input at 1,
+could have those batches taken for inherited ones and dropped.
+
 If the 0.1 job's store still exists, starting that job once with this version copies the producers into the directories.
 
 For `wait_for_commit`, A and B differ in the trimmed step's loss, which its result includes and the index does not. It now [returns without those fields](trimmed-step-reported-as-invalid.md),

@@ -1,0 +1,13 @@
+# The feed is refused after a restore that loses its batches (open)
+
+- **Found by** the independent test of the operator's tools.
+- **Shows as** "records that batch 30 was acknowledged, but the job has only 20" after `history choose` on old images, and in a successor from a log copy.
+  Without the read log the feed is refused too, if a fed file was deleted. It repeats and skips no row, but 80 rows stayed unfed.
+- **Cause:** each start, and each 1 MiB of rows, writes a checkpoint that replaces the positions of all earlier batches.
+- **Why the read log cannot be rewound:** `a.csv` and `b.csv` each have two equal rows, `a.csv` is then deleted, and the restored job has one of the two batches.
+  The checkpoint and the job are the same whichever file was read first. If that was `a.csv`, `b.csv` is unfed. Otherwise it was fed.
+- **Not built:** keeping earlier checkpoints. A fixed number of them ends after as many starts, while a backup can have any age. Thinning them by age would work for
+  later restores. It needs new stored files, and an option: a rewind before `history carry-over` can train on rows twice.
+- **Done instead:** the manual says to back up the state directory before the coordinators, and to restore it with them. The feed then regenerates the later batches.
+  On real processes, both procedures then fed every row once.
+- **Test:** `test_feed_continues_after_a_restore_of_the_job`, which is expected to fail without that backup.
