@@ -163,10 +163,37 @@ def test_early_poll_without_a_value_has_its_slot(tmp_path):
     assert second[0].time.startswith("2024-01-01T08:20")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one retry limits the tolerance to 0.5 s")
-def test_early_empty_row_has_its_slot_after_a_retried_poll(tmp_path):
+def insert_retries(rows, index, delays_s):
+    """Make the last column of the poll at `index` empty, and give it its value in the last retry."""
+    time, north, south = rows[index]
+    failed_retries = [(time + delay_s, "", "") for delay_s in delays_s[:-1]]
+    rows[index : index + 1] = [(time, north, ""), *failed_retries, (time + delays_s[-1], "", south)]
+
+
+@pytest.mark.parametrize("retried_indices", [[20], [0], [196], [150, 21, 20]])
+@pytest.mark.parametrize("delays_s", [[1], [1, 2]])
+def test_early_empty_row_has_its_slot_after_a_retried_poll(tmp_path, retried_indices, delays_s):
     times = [1_704_067_200 + 300 * index + (index == 196) for index in range(200)]
     rows = [(time, 5 + index % 7, 5 + index % 11 if index < 197 else "") for index, time in enumerate(times)]
-    rows[20:21] = [(times[20], 7, ""), (times[20] + 1, "", 7)]
+    for index in retried_indices:
+        insert_retries(rows, index, delays_s)
+    _, south = compute_forecasts(tmp_path, "time,north,south", rows)
+    assert south[0].time.startswith("2024-01-01T16:40")
+
+
+def test_retried_poll_does_not_give_a_slot_to_a_rare_row_of_another_series(tmp_path):
+    next_time = 1_704_067_200
+    rows = [(next_time + 3600 * index, "", 5 + index % 7) for index in range(-720, 0)]
+    insert_retries(rows, 20, [1])
+    rows += [(next_time - 86_400 * day - 300, 5 + day % 11, "") for day in range(30)]
+    forecasts = compute_forecasts(tmp_path, "time,north,south", sorted(rows, key=lambda row: row[0]))
+    assert {forecast[0].time for forecast in forecasts} == {"2024-01-01T23:55:00Z", "2024-01-01T00:00:00Z"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the failed poll seems to be 1 s early")
+def test_early_empty_row_has_its_slot_after_a_retry_between_late_polls(tmp_path):
+    times = [1_704_067_200 + 300 * index + (index in (19, 21, 196)) for index in range(200)]
+    rows = [(time, 5 + index % 7, 5 + index % 11 if index < 197 else "") for index, time in enumerate(times)]
+    insert_retries(rows, 20, [1])
     _, south = compute_forecasts(tmp_path, "time,north,south", rows)
     assert south[0].time.startswith("2024-01-01T16:40")

@@ -80,7 +80,7 @@ class Observations:
     last_gap_times: tuple[float, ...] = (-math.inf, -math.inf)
     """The two latest times of rows without a value, in ascending order. Only `record_gaps` sets them."""
     min_gap_lead_time: float = math.inf
-    """The shortest time from a row without a value to the next value."""
+    """The shortest time from a row without a value to the next value, unless that is its retry."""
     series: Series | None = None
     """Cached until the next observation."""
 
@@ -179,7 +179,7 @@ class SeriesStore:
                 end_times[name] = times[~mark_placeholder_times(times)].max(
                     initial=end_times.get(name, -math.inf)
                 )
-        value_times: dict[int, FloatArray] = {}
+        value_polls: dict[int, tuple[FloatArray, FloatArray]] = {}
         for rows in (rows for rows in parts if not rows.list_names(Role.TIME_INDEX)):
             (time_column,) = rows.list_names(Role.TIME)
             times = _convert_times(numbers := rows.columns[time_column])
@@ -199,9 +199,10 @@ class SeriesStore:
                             continue
                         gap_times = np.unique([*item.last_gap_times, *new_times[-2:]])
                         item.last_gap_times, item.series = tuple(gap_times[-2:].tolist()), None
-                        if id(item) not in value_times:
-                            value_times[id(item)] = np.append(np.sort(item.times), math.inf)
-                        lead_time = _find_min_lead_time(times[indices], value_times[id(item)])
+                        if id(item) not in value_polls:
+                            value_times = np.unique(item.times)
+                            value_polls[id(item)] = value_times, _compute_lateness(value_times)
+                        lead_time = _find_min_lead_time(times[indices], *value_polls[id(item)])
                         item.min_gap_lead_time = min(item.min_gap_lead_time, lead_time)
 
     def _qualify_id(self, cells: SeriesKey, id_columns: list[str], rows: Rows) -> SeriesKey:
@@ -465,9 +466,21 @@ def _pack_column(times: FloatArray, values: FloatArray, bounds: list[int]) -> tu
     return times[indices].tobytes(), values[indices].tobytes(), offsets.tolist()
 
 
-def _find_min_lead_time(gap_times: FloatArray, value_times: FloatArray) -> float:
-    """`value_times` are sorted, and end with infinity."""
-    return float((value_times[np.searchsorted(value_times, gap_times, side="right")] - gap_times).min())
+def _compute_lateness(times: FloatArray) -> FloatArray:
+    """Return how late each of the distinct, sorted `times` is on the grid of either of its neighbors."""
+    if not len(steps := np.diff(times)):
+        return np.zeros(len(times))
+    interval = np.quantile(steps, 0.5, method="lower")
+    excess = steps - np.rint(steps / interval) * interval
+    return np.maximum(np.append(0.0, excess), np.append(-excess, 0.0))
+
+
+def _find_min_lead_time(gap_times: FloatArray, value_times: FloatArray, lateness: FloatArray) -> float:
+    """A value is a retry of a row at `gap_times` if that row is nearer to the slot than the value is."""
+    indices = np.searchsorted(value_times, gap_times, side="right")
+    has_next = indices < len(value_times)
+    lead_times = value_times[indices[has_next]] - gap_times[has_next]
+    return float(lead_times[lead_times >= 2 * lateness[indices[has_next]]].min(initial=math.inf))
 
 
 def _convert_times(times: NDArray[Any]) -> FloatArray:
