@@ -7,6 +7,7 @@ import pytest
 
 from livestage.feed import read_log, sources
 from livestage.feed.csv_reader import time_columns, times
+from livestage.feed.csv_reader.options import DateOrder
 from livestage.forecasting import time_scales
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
@@ -38,23 +39,79 @@ def feed_rows(path, cluster, rows, **options):
     return batcher._dataset.get_series(key)
 
 
-@parametrize_trigger("the numbers are read as an index, as YYYYMM or as YYYYWW")
 @pytest.mark.parametrize(
-    ("start", "offsets"),
-    [(date(2008, 1, 1), range(200)), (date(2019, 1, 1), DAYS_SINCE_2019), (date(2020, 10, 1), range(30))],
-    ids=["before_2010", "monthly", "one_month"],
+    ("title", "start", "offsets"),
+    [
+        ("date", date(2008, 1, 1), range(200)),
+        ("date", date(2001, 3, 1), range(200)),
+        ("time", date(2005, 1, 1), range(200)),
+        ("date", date(2019, 1, 1), DAYS_SINCE_2019),
+    ],
+    ids=["2008", "2001", "2005", "monthly"],
 )
-def test_dates_with_a_short_year_equal_their_long_form(tmp_path, start, offsets, has_trigger):
+def test_dates_with_a_short_year_equal_their_long_form(tmp_path, title, start, offsets):
+    expected = describe_series(write_times(tmp_path, title, format_days(start, offsets, "%Y-%m-%d")))
+    assert describe_series(write_times(tmp_path, title, format_days(start, offsets))) == expected
+
+
+@parametrize_trigger("the numbers are also spreadsheet days, or YYYYWW")
+@pytest.mark.parametrize(("start", "day_count"), [(date(2004, 6, 1), 61), (date(2020, 10, 1), 30)])
+def test_short_dates_that_fit_another_notation_equal_their_long_form(tmp_path, start, day_count, has_trigger):
+    offsets = range(day_count)
     expected = describe_series(write_times(tmp_path, "date", format_days(start, offsets, "%Y-%m-%d")))
-    cells = format_days(start, offsets, "%y%m%d" if has_trigger else "%Y%m%d")
+    path = write_times(tmp_path, "date", format_days(start, offsets))
+    assert describe_series(path, date_order=None if has_trigger else DateOrder.YEAR_FIRST) == expected
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        ([*range(41_105, 41_125), *range(41_205, 41_225)], (120, "2012-11-12T00:00:00Z")),
+        (
+            [100 * year + month for year in range(2001, 2013) for month in range(1, 13)],
+            (144, "2013-01-01T00:00:00Z"),
+        ),
+        ([100 * year + 1 for year in range(1990, 2020)], (30, "2020-01-01T00:00:00Z")),
+        (
+            [100 * year + month for year in (1901, 2001) for month in range(1, 13)],
+            (1212, "2002-01-01T00:00:00Z"),
+        ),
+    ],
+    ids=["spreadsheet_days", "months", "years", "two_centuries"],
+)
+def test_numbers_that_resemble_short_dates_keep_their_notation(tmp_path, cells, expected):
     assert describe_series(write_times(tmp_path, "date", cells)) == expected
 
 
-@parametrize_trigger("a 0 makes the series an index")
-def test_placeholder_among_six_digit_dates_is_omitted(tmp_path, has_trigger):
-    cells = format_days(date(2024, 6, 14), range(120))
-    cells[50] = 0 if has_trigger else cells[50]
-    assert describe_series(write_times(tmp_path, "date", cells)) == (120, "2024-10-12T00:00:00Z")
+@pytest.mark.parametrize("placeholder", [0, -1])
+@pytest.mark.parametrize("index", [0, 20])
+@pytest.mark.parametrize(
+    "cells",
+    [
+        format_days(date(2024, 6, 14), range(120)),
+        format_days(date(2019, 1, 1), range(0, 700, 7), "%G%V"),
+        format_days(date(2019, 1, 15), range(0, 1200, 30), "%Y%m"),
+        list(range(45_000, 45_100)),
+    ],
+    ids=["days", "weeks", "months", "spreadsheet_days"],
+)
+def test_placeholder_among_date_numbers_is_omitted(tmp_path, cells, index, placeholder):
+    expected = describe_series(write_times(tmp_path, "date", cells))
+    path = write_times(tmp_path, "date", [*cells[:index], placeholder, *cells[index:]])
+    assert describe_series(path) == expected
+
+
+@pytest.mark.parametrize(("start", "step"), [(0, 1), (-5, 1), (0, 10_101), (0, 20_000), (0, 10**8)])
+def test_index_keeps_its_row_at_0(tmp_path, start, step):
+    path = write_times(tmp_path, "time", [start + step * index for index in range(40)])
+    assert describe_series(path) == (40, str(start + 40 * step))
+
+
+def test_feed_refuses_dates_that_end_with_the_year_beside_a_placeholder(tmp_path):
+    cells, cluster = [0, *format_days(date(2024, 6, 14), range(120), "%d%m%y")], FakeCluster()
+    with pytest.raises(InvalidInputError, match="may be a date that ends with its year"):
+        feed_rows(write_times(tmp_path, "date", cells), cluster, [])
+    assert not cluster.batches
 
 
 @pytest.mark.parametrize("has_trigger", [False, True])

@@ -46,7 +46,7 @@ from livestage.forecasting.series_store import (
     StoredObservations,
     split_observations,
 )
-from livestage.forecasting.time_scales import SECONDS_PER_DAY, infer_time_scale
+from livestage.forecasting.time_scales import SECONDS_PER_DAY, infer_time_scale, mark_placeholder_numbers
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 from livestage.protocol.errors import InvalidInputError
 
@@ -152,6 +152,7 @@ class SeriesDataset:
                 times = np.append(old.times if old else [], item.times)[-(self._max_observation_count or 0) :]
                 if len(times) >= MIN_OBSERVATION_COUNT:
                     try:
+                        mark_placeholder_numbers(item.time_column, times, self._options.date_order)
                         infer_time_scale(item.time_column, times, False, self._options.date_order)
                     except AmbiguousDateNumberError as error:
                         raise InvalidInputError(f"{source_name}: {error}") from error

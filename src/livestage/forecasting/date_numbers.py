@@ -25,18 +25,19 @@ class AmbiguousDateNumberError(InvalidInputError):
 
 
 def may_be_date_numbers(numbers: FloatArray) -> bool:
-    """If false, `convert_date_numbers` returns `None` for every series that includes `numbers`."""
-    return bool(0 < numbers.min() <= numbers.max() < 1_000_000) and any(
-        _convert_to_days(numbers, order) is not None for order in DateOrder
+    """If false, `convert_date_numbers` returns `None` for every series with the positive `numbers`."""
+    return bool(0 < numbers.max() < 1_000_000) and any(
+        _convert_to_days(numbers[numbers > 0], order) is not None for order in DateOrder
     )
 
 
 def convert_date_numbers(
-    time_column: str, numbers: FloatArray, order: DateOrder | None, may_be_weeks: bool
+    time_column: str, numbers: FloatArray, order: DateOrder | None, may_be_weeks: bool, may_be_days: bool
 ) -> FloatArray | None:
     """Return the days since 1970 if `numbers`, in the order of their rows, are YYMMDD, and otherwise `None`.
 
-    Raises `AmbiguousDateNumberError` if they may be DDMMYY or MMDDYY, which do not sort by time.
+    `may_be_days` means spreadsheet days. Raises `AmbiguousDateNumberError` if `numbers` may be DDMMYY or
+    MMDDYY, which do not sort by time.
     """
     if not (numbers.min() > 0 and 10_000 < numbers.max() < 1_000_000) or (numbers % 1).any():
         return None
@@ -52,7 +53,10 @@ def convert_date_numbers(
         for item in ([DateOrder.YEAR_FIRST] if is_year_first or may_be_weeks else DateOrder)
         if (days := _convert_to_days(numbers, item)) is not None
     }
-    if numbers.max() < 100_000:  # As YYMMDD, these dates before 2010 may be spreadsheet days.
+    # As YYMMDD, these are dates before 2010, which only their jumps tell from a short index.
+    if numbers.max() < 100_000 and not (
+        has_jumps and (is_year_first or not may_be_days) and _choose_order(readings) is DateOrder.YEAR_FIRST
+    ):
         readings.pop(DateOrder.YEAR_FIRST, None)
     if DateOrder.YEAR_FIRST in readings:
         if _choose_order(readings) is DateOrder.YEAR_FIRST:
@@ -84,4 +88,4 @@ def _choose_order(readings: dict[DateOrder, FloatArray]) -> DateOrder | None:
         if (steps[order] >= 0).all() or (steps[order] <= 0).all():
             return order
     is_clear = all(MIN_DISTANCE_RATIO * distances[ranking[0]] < distances[other] for other in ranking[1:])
-    return ranking[0] if is_clear else None
+    return ranking[0] if ranking and is_clear else None

@@ -35,6 +35,7 @@ from livestage.forecasting.time_scales import (
     count_elapsed_slots,
     floor_to_month,
     infer_time_scale,
+    mark_placeholder_numbers,
     mark_placeholder_times,
 )
 from livestage.forecasting.time_units import MAX_UNIX_TIME, convert_unix_times, find_index_factor
@@ -298,13 +299,16 @@ class SeriesStore:
         if observations.series is None:
             is_counter = roles.is_counter[get_metric_name(key, observations.id_columns)]
             times, values = self._get_retained(observations)
-            if (is_placeholder := mark_placeholder_times(times)).any():
+            name, (previous_time, gap_time) = observations.time_column, observations.last_gap_times
+            table, tolerance = self._time_tables.get(name), 0.0
+            is_placeholder = mark_placeholder_times(times)
+            if not observations.has_dates and (table is None or table.scale is None):
+                is_placeholder |= mark_placeholder_numbers(name, times, self._options.date_order)
+            if is_placeholder.any():
                 self._notices.report_names(
                     "rows with a placeholder time, such as 0 or 9999-12-31, are not used in", ["/".join(key)]
                 )
                 times, values = times[~is_placeholder], values[~is_placeholder]
-            name, (previous_time, gap_time) = observations.time_column, observations.last_gap_times
-            table, tolerance = self._time_tables.get(name), 0.0
             if gap_time > times.max() and (table is None or table.scale is None):
                 tolerance = compute_gap_tolerance(
                     name,

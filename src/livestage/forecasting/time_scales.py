@@ -65,17 +65,33 @@ def mark_placeholder_times(times: FloatArray) -> NDArray[np.bool_]:
     return is_outside & bool(is_outside.mean() < 0.5 and not is_historical)
 
 
+def mark_placeholder_numbers(
+    time_column: str, times: FloatArray, date_order: DateOrder | None
+) -> NDArray[np.bool_]:
+    """Mark times such as 0 and -1 among dates that are small numbers, as YYMMDD and spreadsheet days are.
+
+    Raises `AmbiguousDateNumberError` as `infer_time_scale` does for the other times.
+    """
+    is_marked = times <= 0
+    if 0 < is_marked.mean() < 0.5 and times.max() < MIN_UNIX_TIME:
+        return is_marked & (
+            infer_time_scale(time_column, times[~is_marked], False, date_order)[1] is not None
+        )
+    return np.zeros_like(is_marked)
+
+
 def infer_time_scale(
     time_column: str, times: FloatArray, are_dates: bool, date_order: DateOrder | None = None
 ) -> tuple[FloatArray, TimeScale | None]:
     """Return `times` in a unit in which they are evenly spaced, and its scale, or `None` for an index."""
-    first, last, are_weeks = times.min(), times.max(), _are_week_numbers(times)
-    if first > 190_000 and last < 210_000 and np.isin(times % 100, range(1, 13)).all():  # YYYYMM
+    are_weeks, scale = _are_week_numbers(times), _infer_linear_scale(time_column, times, are_dates)
+    if _are_month_numbers(times):
         months = (12 * (times // 100 - 1970) + times % 100 - 1).astype(np.int64)
         times, are_dates = months.astype("datetime64[M]").astype("datetime64[s]").astype(np.float64), True
     elif (
         not are_dates
-        and (days := convert_date_numbers(time_column, times, date_order, are_weeks)) is not None
+        and (days := convert_date_numbers(time_column, times, date_order, are_weeks, scale is not None))
+        is not None
     ):
         times, are_dates = days * SECONDS_PER_DAY, True
     elif are_weeks:
@@ -154,6 +170,19 @@ def count_elapsed_slots(axis: TimeAxis, times: FloatArray, end_time: float, tole
     jitter = float(np.quantile(np.abs(steps - np.rint(steps)), 0.9)) if len(steps) else 0.0
     slot_count = (end_time - axis.last_time) / axis.interval
     return int(slot_count + min(max(2 * jitter, min(tolerance * slot_count, 1 / 6)) + 1e-6, 0.5))
+
+
+def _are_month_numbers(times: FloatArray) -> bool:
+    """Return whether `times` are YYYYMM.
+
+    Monthly YYMMDD dates of 2019 and 2020 have that form too: one month a year in 1901-1912 and 2001-2012.
+    """
+    if not (times.min() > 190_000 and times.max() < 210_000 and np.isin(times % 100, range(1, 13)).all()):
+        return False
+    years = np.unique(times) // 100
+    return not (
+        years[0] < 2000 < years[-1] and np.diff(years).all() and np.isin(years % 100, range(1, 13)).all()
+    )
 
 
 def _are_week_numbers(times: FloatArray) -> bool:
