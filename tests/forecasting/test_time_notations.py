@@ -232,7 +232,7 @@ def test_read_log_of_version_5_with_a_zone_column_averages_no_rows(tmp_path, has
     assert not (np.diff(feed_rows(path, cluster, rows[200:]).values) - 1).any()
 
 
-@parametrize_trigger("only the zones of a file's first rows are inspected")
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_upgraded_feed_whose_first_zones_are_utc_averages_no_rows(tmp_path, has_trigger):
     path, cluster = write_table(tmp_path / "a.csv", "Time (UTC),cell,timezone,load", []), FakeCluster()
     rows = [(format_time(i), "x", "America/New_York", 1000 + i) for i in range(300)]
@@ -240,6 +240,38 @@ def test_upgraded_feed_whose_first_zones_are_utc_averages_no_rows(tmp_path, has_
     feed_with_zone_column(path, cluster, first_rows + rows[:200], version=3)
     series = feed_rows(path, cluster, rows[200:])
     assert (np.diff(series.values) == 1).all() and series.slot_count == len(series.values)
+
+
+@parametrize_trigger("the read log has only the first zones of a removed file")
+def test_upgraded_feed_averages_no_rows_of_a_removed_file_whose_first_zones_are_utc(tmp_path, has_trigger):
+    header, cluster = "Time (UTC),cell,timezone,load", FakeCluster()
+    (spool := tmp_path / "spool").mkdir()
+    first_rows = [(format_time(i), "y", "UTC", 1) for i in range(10)]
+    rows = [(format_time(i), "x", "America/New_York", 1000 + i) for i in range(300)]
+    path = write_table(spool / "a.csv", header, first_rows + rows[:200])
+    write_table(spool / "b.csv", "time,cell,load", [(format_time(i), "z", i % 3) for i in range(10)])
+
+    def run_feed():
+        return feed_source(
+            sources.open_source(spool),
+            cluster,
+            [tmp_path / "log"],
+            job=JOB,
+            rows_per_batch=10,
+            merge_files=True,
+        )
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(time_columns, "_has_offset", lambda title: False)
+        patch.setattr(read_log, "READ_LOG_FORMAT_VERSION", 3)
+        run_feed()
+    if has_trigger:
+        path.unlink()
+    run_feed()
+    write_table(spool / "c.csv", header, rows[200:])
+    batcher, _ = run_feed()
+    (key,) = batcher._dataset.store.trainable_keys
+    assert (np.diff(batcher._dataset.get_series(key).values) == 1).all()
 
 
 @parametrize_trigger("the unsubmitted rows of a removed file cannot be parsed again")

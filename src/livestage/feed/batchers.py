@@ -56,7 +56,7 @@ class Batcher(abc.ABC):
         With `is_replay`, the first of them are in an acknowledged batch.
         """
 
-    def discard_shifted_rows(self, headers: Iterable[Header]) -> None:  # noqa: B027
+    def discard_shifted_rows(self, headers: Iterable[Header], source: Source) -> None:  # noqa: B027
         """Discard the retained rows whose times the legacy rules for `headers` have shifted."""
 
     def add_rows(self, rows: Rows) -> tuple[int, bool]:

@@ -199,7 +199,7 @@ class StreamFeed:
         self._submitter.skip_batches(sequence)
         if is_legacy:
             batcher.discard_shifted_rows(
-                filter(None, (p.get_header() for p in self._table.positions.values()))
+                filter(None, (p.get_header() for p in self._table.positions.values())), self._reader.source
             )
         has_new_file_ids = (
             checkpoint.sequence > 0

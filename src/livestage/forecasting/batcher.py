@@ -63,9 +63,9 @@ class WindowBatcher(Batcher):
         if not is_replay:
             self._dataset.check_date_numbers(preview, rows.source_name)
 
-    def discard_shifted_rows(self, headers: Iterable[Header]) -> None:
+    def discard_shifted_rows(self, headers: Iterable[Header], source: Source) -> None:
         self._was_trainable |= bool(self._dataset.store.trainable_keys)
-        self._dataset.discard_shifted_series(headers)
+        self._dataset.discard_shifted_series(headers, source)
 
     def restore_batch(self, parts: Sequence[Rows]) -> None:
         self._dataset.decide_attributes(parts)

@@ -1,5 +1,6 @@
 """Collects the rows of CSV files into series, after checking them against the roles of their columns."""
 
+import contextlib
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
@@ -8,11 +9,12 @@ from pathlib import Path
 import numpy as np
 from msgspec import Struct, structs
 
-from livestage.feed.csv_reader.cells import Column
+from livestage.feed.csv_reader.cells import Column, ColumnKind
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
-from livestage.feed.csv_reader.time_columns import find_shifting_zone_indices, is_clock_name
+from livestage.feed.csv_reader.tables import get_sample_cells
+from livestage.feed.csv_reader.time_columns import find_zone_indices, has_shifting_zone, is_clock_name
 from livestage.feed.notices import Notices
 from livestage.feed.source_reader import read_all_rows
 from livestage.feed.sources import Source, open_source
@@ -226,12 +228,12 @@ class SeriesDataset:
             self.store.restore_series(observations)
         return True
 
-    def discard_shifted_series(self, headers: Iterable[Header]) -> None:
+    def discard_shifted_series(self, headers: Iterable[Header], source: Source) -> None:
         """Discard the observations whose times an earlier release shifted by a zone that is now ignored.
 
         They would share slots with later rows, and cannot be corrected, since the read log lacks their zones.
         """
-        time_columns = set(filter(None, map(self._find_shifted_time_column, headers)))
+        time_columns = self._find_shifted_time_columns(headers, source)
         if not time_columns:
             return
         stored, self.store = self.store.export_observations(), self._create_store()
@@ -247,8 +249,28 @@ class SeriesDataset:
         attribute_names = {name for name, is_id in self._classifier.roles.is_id.items() if not is_id}
         return choose_series_columns(header, self._options, attribute_names)
 
-    def _find_shifted_time_column(self, header: Header) -> str | None:
-        if not (zone_indices := find_shifting_zone_indices(header)):
+    def _find_shifted_time_columns(self, headers: Iterable[Header], source: Source) -> set[str]:
+        """A header has only its file's first zones. If those are UTC, `source` is read for the others."""
+        names: set[str] = set()
+        zone_columns: dict[tuple[str, ...], Column] = {}
+        for header in headers:
+            if column := self._find_ignored_zone_column(header):
+                zone_columns[tuple(header.titles)] = column
+                if has_shifting_zone(get_sample_cells(header, column.indices[0])):
+                    names.add(column.name)
+
+        def select_zones(_: str, header: Header) -> list[Column]:
+            return [column] if (column := zone_columns.get(tuple(header.titles))) else []
+
+        if source.is_seekable and {column.name for column in zone_columns.values()} - names:
+            with contextlib.suppress(InvalidInputError, OSError):  # The feed reports them if it reads there.
+                for rows in read_all_rows(source, self._options, select_zones, Notices(lambda _: None)):
+                    names.update(name for name, cells in rows.columns.items() if has_shifting_zone(cells))
+        return names
+
+    def _find_ignored_zone_column(self, header: Header) -> Column | None:
+        """Return the zones that only the legacy rules apply, under the name of their time column."""
+        if not (zone_indices := find_zone_indices(header)):
             return None
         try:
             old, new = (
@@ -260,7 +282,8 @@ class SeriesDataset:
             )
         except InvalidInputError:
             return None  # The reader refuses later rows with this header.
-        return old.name if zone_indices & (set(old.indices) - set(new.indices)) else None
+        indices = zone_indices & (set(old.indices) - set(new.indices))
+        return Column(old.name, ColumnKind.TEXT, (min(indices),)) if indices else None
 
     def _record_attributes(self, parts: Sequence[Rows]) -> None:
         for name in (name for rows in parts for name in rows.list_names(Role.ATTRIBUTE)):

@@ -1,7 +1,7 @@
 """Finds the cells that make up a row's time: a date, a clock time or an hour and a minute, and a zone."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from datetime import timedelta
 from functools import partial
@@ -113,15 +113,13 @@ def _has_offset(title: str) -> bool:
     )
 
 
-def find_shifting_zone_indices(header: Header) -> set[int]:
-    """Return the indices of the zone columns whose first cells include a zone other than UTC."""
-    return {
-        index
-        for index, name in enumerate(header.names)
-        if _ZONE_NAME.fullmatch(name)
-        for zone in map(find_zone, get_sample_cells(header, index))
-        if zone is not None and zone.utcoffset(None) != timedelta(0)
-    }
+def find_zone_indices(header: Header) -> set[int]:
+    return {index for index, name in enumerate(header.names) if _ZONE_NAME.fullmatch(name)}
+
+
+def has_shifting_zone(cells: Iterable[str]) -> bool:
+    """Whether `cells` include a zone other than UTC."""
+    return any(zone and zone.utcoffset(None) != timedelta(0) for zone in map(find_zone, set(cells)))
 
 
 def is_clock_name(name: str) -> bool:
