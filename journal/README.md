@@ -505,7 +505,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A layer read a counter that only the loss advanced](bugs/shared-counter-read-stale.md)
 - [An unfrozen stage had another position in the schedule](bugs/unfrozen-stage-restarts-schedule.md)
 - [`forecast` started at the slot of the last empty row](bugs/forecast-repeats-last-slot.md)
-- [One retried poll makes `forecast` start a slot early (open)](bugs/retried-poll-repeats-last-slot.md)
+- [One retried poll made `forecast` start a slot early](bugs/retried-poll-repeats-last-slot.md)
 - [`forecast` dropped a step count beside a carried state](bugs/forecast-drops-count-beside-rows.md)
 - [A small term of the loss covered only the last stage](bugs/small-loss-term-covers-last-stage.md)
 - [`check` refuses a deliberate penalty on the whole last stage (open)](bugs/last-stage-penalty-is-refused.md)
@@ -668,7 +668,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`YYYYWW` times continued to week 60](bugs/forecast-week-numbers.md)
 - [An elapsed time changed its unit at 10^11](bugs/elapsed-time-changes-unit.md)
 - [Dates with six digits were read as an index](bugs/six-digit-dates-read-as-index.md)
-- [Some six-digit dates are still misread (open)](bugs/six-digit-dates-read-as-other-notation.md)
+- [Some six-digit dates were read in another notation](bugs/six-digit-dates-read-as-other-notation.md)
 - [A UTC offset in minutes was read as hours and minutes](bugs/offset-in-minutes.md)
 - [An error advised `--id-column` for a column of clock times](bugs/id-advice-for-clock-column.md)
 - [A part in a shared `olddir` fits two writers (not changed)](bugs/shared-olddir-part-is-ambiguous.md)
