@@ -260,7 +260,7 @@ class SeriesDataset:
                     names.add(column.name)
 
         def select_zones(_: str, header: Header) -> list[Column]:
-            return [column] if (column := zone_columns.get(tuple(header.titles))) else []
+            return [zones] if (zones := zone_columns.get(tuple(header.titles))) else []
 
         if source.is_seekable and {column.name for column in zone_columns.values()} - names:
             with contextlib.suppress(InvalidInputError, OSError):  # The feed reports them if it reads there.

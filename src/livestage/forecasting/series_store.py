@@ -476,7 +476,7 @@ def _compute_lateness(times: FloatArray) -> FloatArray:
         return np.zeros(len(times))
     interval = np.quantile(steps, 0.5, method="lower")
     excess = steps - np.rint(steps / interval) * interval
-    return np.maximum(np.append(0.0, excess), np.append(-excess, 0.0))
+    return np.asarray(np.maximum(np.append(0.0, excess), np.append(-excess, 0.0)))
 
 
 def _find_min_lead_time(gap_times: FloatArray, value_times: FloatArray, lateness: FloatArray) -> float:
