@@ -14,4 +14,6 @@
 - **Open:** an earlier step has the same bytes, or is in no log or index. The two cases of `test_trimmed_retraining_that_equals_an_earlier_step_matches_only_if_carried_over`
   have the same digests and producer keys in every index row, and the same abandoned directory. They differ in the version that the trimmed rollback restored, which only enters hashes.
   One needs a submission and the other none, so no rule serves both. The command submits the batch and names its step; before, it named none.
-  With an untrimmed rollback at step N, its version could decide some of these. That was not built.
+- **Third fix,** for a job whose log still has its own rollback at step N, and the steps that this discarded: every release retrains only those steps.
+  A `retrain-N` batch that equals none of them was carried over: `test_retraining_whose_own_rollback_discarded_no_equal_batch_was_carried_over`. It was not run on real processes.
+  Cost: one read of the discarded steps' summaries for each retraining.

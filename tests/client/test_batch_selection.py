@@ -579,6 +579,18 @@ def test_trimmed_retraining_that_equals_an_earlier_step_matches_only_if_carried_
     assert (result.batch_count, result.duplicate_steps) == ((0, []) if is_carried else (1, [other.head]))
 
 
+@pytest.mark.parametrize("is_carried", [False, True])
+def test_retraining_whose_own_rollback_discarded_no_equal_batch_was_carried_over(tmp_path, is_carried):
+    own = add_batches(JobModel("job"), [1, 100], "b")
+    other = retrain_skipped_batch(own.fork_history(2), b"100")
+    add_batches(own, [50]).commit_rollback(*((2, []) if is_carried else (1, [2])), is_old_release=True)
+    if is_carried:
+        own.append_batch(b"100", other.records[-1].producer)
+    assert own.records[-1].producer == other.records[-1].producer
+    directories = [other.write_directory(tmp_path / "other")]
+    assert [carry_over_batches(own, directories).batch_count for _ in range(2)] == [int(not is_carried), 0]
+
+
 def test_carry_over_names_the_steps_that_match_a_batch_without_a_first_producer(tmp_path):
     own = add_batches(JobModel("job"), [1])
     directory = add_batches(own.fork_history(2), [3, 100, 101], "b").write_directory(tmp_path / "other")

@@ -3,7 +3,7 @@
 import functools
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -225,28 +225,36 @@ def _list_missing_batches(
         matcher.add_own_batch(row.batch_digest, row.producer_key)
 
     @functools.cache
-    def is_foreign_retraining(producer: str) -> bool:
-        """Return whether `producer` names a rollback step that is none in the job's log."""
+    def find_retrainable_digests(producer: str) -> set[str] | None:
+        """Return the batch digests of the steps that the job's rollback in `producer` discarded.
+
+        Return `None` if `producer` names no rollback step, or the log lacks some of those steps.
+        """
         suffix = producer.removeprefix(RETRAIN_PREFIX)
         if suffix == producer or not suffix.isdecimal() or int(suffix) < own_steps.start:
-            return False
+            return None
         record = find_own_record(int(suffix)) if int(suffix) <= head else None
-        return record is None or record.spec.rollback is None
+        if record is None or record.spec.rollback is None:
+            return set()
+        if (step := record.spec.rollback.version + 1) < own_steps.start:
+            return None
+        commits = _iterate_commits(client, step, record.step - 1)
+        return {commit.batch_digest for commit in commits if commit.step < record.step}
+
+    def is_foreign_retraining(commit: CommitSummary) -> bool:
+        digests = find_retrainable_digests(commit.producer)
+        return digests is not None and commit.batch_digest not in digests
 
     carried_counts, carried_digests = Counter[str](), set[str]()
-    step, own_commits = max(base_step + 1, own_steps.start), []
-    while step <= head:
-        commits = client.get_commits(step)
-        for commit in commits:
-            matcher.add_own_batch(bytes.fromhex(commit.batch_digest), compute_producer_key(commit.producer))
-            if is_carried_over(commit.producer):
-                carried_counts[commit.producer] += 1
-                carried_digests.add(commit.batch_digest)
-            elif is_foreign_retraining(commit.producer):
-                digest = bytes.fromhex(commit.batch_digest)
-                matcher.add_carried_retraining(digest, commit.producer, commit.sequence)
-        step += len(commits)
-        own_commits += commits
+    own_commits = list(_iterate_commits(client, max(base_step + 1, own_steps.start), head))
+    for commit in own_commits:
+        digest = bytes.fromhex(commit.batch_digest)
+        matcher.add_own_batch(digest, compute_producer_key(commit.producer))
+        if is_carried_over(commit.producer):
+            carried_counts[commit.producer] += 1
+            carried_digests.add(commit.batch_digest)
+        elif is_foreign_retraining(commit):
+            matcher.add_carried_retraining(digest, commit.producer, commit.sequence)
     result.rolled_back_steps += list_rolled_back_steps(
         selection, find_record, trimmed_rows, own_commits, find_own_record
     )
@@ -297,6 +305,13 @@ def _list_missing_batches(
         )
     duplicates = {record for record, _ in batches if matcher.has_other_producer(record)}
     return batches, origins, duplicates | retrainings.keys()
+
+
+def _iterate_commits(client: ApiClient, step: int, last_step: int) -> Iterator[CommitSummary]:
+    """Yield the commits from `step` to `last_step`, and the later ones of the last response."""
+    while step <= last_step:
+        yield from (commits := client.get_commits(step))
+        step += len(commits)
 
 
 def _get_digest_prefix(record: BatchRecord) -> bytes:
