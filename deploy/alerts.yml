@@ -162,9 +162,25 @@ groups:
         labels: {severity: notice}
         annotations:
           summary: "Too few workers are registered for holders_per_stage. Add servers."
+      - alert: LivestagePaused
+        expr: |
+          max by (job) (job:livestage_condition:max{kind="paused"})
+        for: 15m
+        labels: {severity: notice}
+        annotations:
+          summary: "Training has been paused for 15 minutes. Run livestage resume."
+      - alert: LivestageFeedLate
+        expr: |
+          max by (job) (job:livestage_condition:max{kind="feed_idle", severity="notice"})
+        for: 5m
+        labels: {severity: notice}
+        annotations:
+          summary: "No batch has arrived for much longer than the feed's period. Check the feed."
+      # The condition ends with the next step, so the counter shows the steps between two scrapes.
       - alert: LivestageNonFiniteSteps
         expr: |
-          increase(job:livestage_non_finite_steps_total:max[15m]) > 3
+          increase(job:livestage_non_finite_steps_total:max[15m]) > 0
+          or max by (job) (job:livestage_condition:max{kind="non_finite_step"})
         for: 0m
         labels: {severity: warning}
         annotations:

@@ -154,7 +154,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Forty sharded joiners stalled training for 10.7 s (open)](bugs/sharded-joiners-stall.md)
 - [Tests and checkers that were weakened (open)](bugs/weakened-tests.md)
 - [Observations without a known cause (open)](bugs/unexplained-observations.md)
-- [The manual contradicted itself (open)](bugs/manual-contradictions.md)
+- [The manual contradicted itself](bugs/manual-contradictions.md)
+- [A pause, a late feed and non-finite steps raised no alert](bugs/conditions-without-alerts.md)
 - [A Total row was trained on](bugs/feed-total-row-is-not-trained-on.md)
 - [A `--steps` run that outlasted an update could not be resumed](bugs/feed-steps-across-update.md)
 - [A `learning-rate` during a cancelled rollback overrode a later one](bugs/earlier-learning-rate-overrides-later.md)

@@ -9,8 +9,8 @@ All were found by the review of weakened tests at 5548648.
 | The audit exempted a rollback's empty steps, and every `InvalidInputError` of a coordinator that was being replaced | Fixed in 1d4aaa3 and 29e626d. It accepts no empty step, and only the error for a removed name |
 | The sharded fault matrix was not in CI | Partly fixed in de9b485: `make test` runs `test_crash_phases.py` with shards, but no other file of `tests/faults` |
 | A missing program or package skipped a test | That fails with `CI=true` |
-| Five cases of consecutive series with an unknown id column were removed | Not restored. Series with different levels stop the feed, and [those with similar levels](feed-indistinguishable-inputs.md) are a known issue |
+| Five cases of consecutive series with an unknown id column were removed | Removed in 14d38a7. Restored in `test_merged_series.py` with their assertions, and all five are expected to fail. A refusal would also stop a text or a number that changes once, such as a firmware or a capacity, which [looks the same](feed-indistinguishable-inputs.md). Only text ids with different levels stop the feed |
 | On separate machines, a heartbeat gap over 0.8 s counts as a fault, which raises the checker's limit from 5 to 30 s | Open, in `benchmarks/machines/observation.py` |
-| The tests that a slow call is left running accept one interruption | Open. One holder restarts the call by design, [to tell it from a hang](../slow-calls.md) |
+| The tests that a slow call is left running accept one interruption | The change in 72fb0bf was right. Until it returns, a slow call [looks like a hang on every holder](../slow-calls.md), which P4 must end within 30 s. So no rule passes both the old test and `test_calls_that_hang_on_every_holder_are_restarted`. The tests require exactly one restart, and no delay with three holders |
 | The test of a flapping link adds drops until it has three demotions | Open. Its assertions on stalls and copies are unchanged |
 | The promises are not checked on 240 separate machines with the current code | Open. [Testing](../../docs/testing.md#results) has the commit of each run |

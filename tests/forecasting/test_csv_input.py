@@ -355,17 +355,6 @@ def test_second_id_column_with_an_unknown_name_is_never_merged(tmp_path, labels,
     assert [series.values.tolist() for series in all_series] == [VALUES, VALUES[::-1]]
 
 
-def test_numeric_id_after_the_values_is_recognized_by_their_jumps(tmp_path):
-    lanes = [1, 2] * 36
-    table = pd.DataFrame({"time": TIMES, "bytes": np.sin(VALUES) + 10 * np.array(lanes), "lane": lanes})
-    for name in "ab":
-        table.to_csv(tmp_path / f"{name}.csv", index=False)
-    with pytest.raises(InvalidInputError, match=r"pass --id-column lane.* add --id-column file"):
-        load_series(tmp_path)
-    names = [series.name for series in load_series(tmp_path, CsvOptions(id_columns=("lane", "file")))]
-    assert names == ["a/1/bytes", "a/2/bytes", "b/1/bytes", "b/2/bytes"]
-
-
 @pytest.mark.parametrize("is_long", [False, True])
 def test_rising_series_is_a_counter_only_by_its_name_or_an_option(tmp_path, is_long):
     totals = np.cumsum(VALUES).tolist()

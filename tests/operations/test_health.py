@@ -158,8 +158,7 @@ def create_alert_test(facts, expected_severity):
     for line in format_metrics(status, status.conditions, config, create_job()).decode().splitlines():
         if not line.startswith("#"):
             name, value = line.rsplit(" ", 1)
-            increment = int("non_finite_steps" in name and facts.last_non_finite_step == facts.head)
-            series.append({"series": name, "values": f"{value}+{increment}x25"})
+            series.append({"series": name, "values": f"{value}+0x25"})
     selector = f', severity="{expected_severity}"' if expected_severity else ""
     query = {
         "expr": f'max(ALERTS{{alertstate="firing"{selector}}})',
@@ -176,10 +175,8 @@ def create_alert_test(facts, expected_severity):
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
 def test_each_lasting_condition_fires_an_alert_of_its_severity(tmp_path):
-    silent_cases = {("paused", "notice"), ("feed_idle", "notice")}
     tests = [create_alert_test(create_facts(), None)]
-    for facts, kind, severity, _ in CASES:
-        tests.append(create_alert_test(facts, None if (kind, severity) in silent_cases else severity))
+    tests += [create_alert_test(facts, severity) for facts, _, severity, _ in CASES]
     for series in ("livestage_is_leader", 'up{job="livestage"}'):
         without_leader = {"input_series": [{"series": series, "values": "0+0x25"}]}
         tests.append(create_alert_test(create_facts(), "critical") | without_leader)
@@ -201,6 +198,20 @@ def test_every_alert_fires_although_every_eighth_scrape_finds_no_leader(tmp_path
     }
     inputs = [{"series": name, "values": values} for name, values in series.items()]
     run_promtool(tmp_path, [{"interval": "15s", "input_series": inputs, "promql_expr_test": [query]}], "15s")
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
+def test_one_non_finite_step_between_scrapes_fires_an_alert_for_15_minutes(tmp_path):
+    series = [{"series": "livestage_non_finite_steps_total", "values": "7x9 8x20"}]
+    queries = [
+        {
+            "expr": 'max(ALERTS{alertname="LivestageNonFiniteSteps",alertstate="firing"})',
+            "eval_time": f"{minute}m",
+            "exp_samples": [{"labels": "{}", "value": 1}] * is_firing,
+        }
+        for minute, is_firing in [(9, False), (10, True), (23, True), (26, False)]
+    ]
+    run_promtool(tmp_path, [{"interval": "1m", "input_series": series, "promql_expr_test": queries}])
 
 
 def run_promtool(directory, tests, evaluation_interval="1m"):
