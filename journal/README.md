@@ -489,7 +489,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Shards dropped a counter's increments](bugs/shards-drop-buffer-updates.md)
 - [`squeeze()` changed the result in microbatches of one row](bugs/one-row-changes-result.md)
 - [The loss set the rate of the last stage only](bugs/loss-sets-rate-of-last-stage.md)
-- [A loop with `enumerate` sets the rate of the last stage only (open)](bugs/enumerated-groups-escape-rate-guard.md)
+- [A loop with `enumerate` set the rate of the last stage only](bugs/enumerated-groups-escape-rate-guard.md)
 - [Some logs of 381b7df with Adam do not replay (open)](bugs/adam-layout-change-breaks-replay.md)
 - [A hook that only records large gradients is refused with shards (open)](bugs/gradient-spike-log-refused.md)
 - [A loss that set only the head's rate halted the job](bugs/head-rate-from-loss-halts.md)
@@ -501,7 +501,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A history list in a dict halted the job](bugs/list-in-dict-halts-job.md)
 - [A learning-rate scale broke weight constraints](bugs/rate-scale-breaks-constraint.md)
 - [The order of a set swapped tensors between stages](bugs/set-order-swaps-tensors.md)
-- [`python -E` gives a command a random hash seed (open)](bugs/ignored-environment-has-random-hash-seed.md)
+- [`python -E` gave a command a random hash seed](bugs/ignored-environment-has-random-hash-seed.md)
+- [An export did not record its hash seed](bugs/export-lacks-hash-seed.md)
 - [A similarity matrix was joined from microbatches](bugs/similarity-matrix-keeps-microbatches.md)
 - [A layer read a counter that only the loss advanced](bugs/shared-counter-read-stale.md)
 - [An unfrozen stage had another position in the schedule](bugs/unfrozen-stage-restarts-schedule.md)
@@ -517,9 +518,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A later stage reads a tensor from `torch.from_numpy` without a layer's writes (open)](bugs/tensor-write-misses-later-stage.md)
 - [An exception that `forward` caught halted the job](bugs/caught-exception-halts-job.md)
 - [A later stage skips the handler of an exception that it cannot rebuild (open)](bugs/local-exception-skips-handler.md)
-- [A later stage misses a write to an array that it has reset (open)](bugs/reset-array-misses-write.md)
+- [A later stage missed a write to an array that it had reset](bugs/reset-array-misses-write.md)
 - [A duration in an array argument is refused (open)](bugs/duration-in-array-argument-refused.md)
-- [A NumPy scalar of a caught exception halts the job (open)](bugs/exception-scalar-halts-job.md)
+- [A NumPy scalar of a caught exception halted the job](bugs/exception-scalar-halts-job.md)
 - [A frozen stage never ran the optimizer's hooks](bugs/frozen-stage-misses-step-hook.md)
 - [The loss read an untrained copy of another stage's layer](bugs/loss-reads-untrained-copy.md)
 - [Clipping by a global norm was accepted while it was inactive](bugs/inactive-global-clip-accepted.md)

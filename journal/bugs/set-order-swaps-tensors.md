@@ -8,7 +8,7 @@
 - **Earlier releases:** their jobs take a number in the environment, because only the operator can find the one that fits a log.
 - **Regression:** the independent test of the fix upgraded a fleet with `PYTHONHASHSEED=42`, and the loss of a batch rose from 0.00002 to 1.7. A number in the environment now has precedence in templates too. `feed`, `validate`, `evaluate` and `forecast` had kept a random seed, and now restart too.
 - **Precedence alone failed:** the first case returned for workers with different numbers: an error of 0.48 with agreeing votes. A new job's fingerprint now records the seed of `init`, and every template gets it. `feed`, `validate`, `update`, `export --pretrained` and the seeding of version 0 refuse another. The variable is read at startup, because `seed_everything` functions assign it.
-- **Open:** an upgraded job has no recorded seed. Forcing 0 was the first regression, and the leader cannot learn the workers' numbers without a new message field. An export has none either, which needs a new key in images and snapshots. Neither was attempted.
+- **Open:** an upgraded job has no recorded seed. Forcing 0 was the first regression, and the leader cannot learn the workers' numbers without a new message field, which was not attempted. An export [now has the seed](export-lacks-hash-seed.md).
 - **Coverage:** `make test` sets the variable for the test processes only. The workers and commands that they start have none, as on a fleet.
 - **Test:** `tests/executor/test_hash_seed.py`.
 - **Cost:** a worker's first template repeats the worker's imports. A replay that a program starts with another seed imports PyTorch again in each process.

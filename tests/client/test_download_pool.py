@@ -57,7 +57,7 @@ class FakeClient:
         self.workers.append(SimpleNamespace(name=name, is_draining=False, address=f"127.0.0.1:{port}"))
 
     def get_manifest(self):
-        return SimpleNamespace(job_id="job", stages=self.members)
+        return SimpleNamespace(job_id="job", stages=self.members, fingerprint={"PYTHONHASHSEED": "42"})
 
     def get_status(self, timeout_s=None):
         stages = [SimpleNamespace(holders=names, learners=()) for names in self.members]
@@ -93,7 +93,7 @@ def client(tmp_path_factory, monkeypatch):
 def check_export(client, directory, expected_step, full_state=True):
     assert export.export_snapshot(client, directory / "actual", full_state=full_state) == expected_step
     images = [create_image(stage, expected_step) for stage in range(STAGE_COUNT)]
-    write_snapshot(directory / "expected", expected_step, images, full_state)
+    write_snapshot(directory / "expected", expected_step, images, full_state, "42")
     assert (directory / "actual").read_bytes() == (directory / "expected").read_bytes()
     assert sorted(os.listdir(directory)) == ["actual", "expected"]
 

@@ -5,6 +5,7 @@ import safetensors.torch
 from livestage.compute.executor import TorchStageExecutor
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.digests import compute_secure_digest, compute_stream_digest
+from livestage.protocol.hash_seed import get_process_hash_seed
 from livestage.protocol.records import LossMode, Reduction, StageResult, StepPlan, StepSpec
 from livestage.protocol.schedule import create_plan, get_shard_microbatches, iterate_passes
 from livestage.protocol.shards import join_output_digests
@@ -122,7 +123,9 @@ class LocalPipeline:
         return total
 
     def export(self, path, full_state=False):
-        write_snapshot(path, self.step, [executor.capture() for executor in self.executors], full_state)
+        images = [executor.capture() for executor in self.executors]
+        hash_seed = get_process_hash_seed() if self.job.has_build_fixes else None
+        write_snapshot(path, self.step, images, full_state, hash_seed)
         return path
 
     def load_weights(self, directory):

@@ -4,6 +4,7 @@ import contextlib
 import sys
 import time
 import types
+from fractions import Fraction
 
 import numpy as np
 import pytest
@@ -113,8 +114,9 @@ class Timing(Dense):
 
 
 class Flagging(Dense):
-    def forward(self, values, flags):
-        flags[0] = 1
+    def forward(self, values, flags, is_rare):
+        if not is_rare or values.min() < 0:
+            flags[0] = 1
         return super().forward(values)
 
 
@@ -141,20 +143,23 @@ class Triggered(nn.Module):
     def __init__(self, kind, has_trigger):
         super().__init__()
         self.kind, self.has_trigger, self.flags = kind, has_trigger, np.zeros(1)
-        self.first = {"reset": Flagging, "timer": Timing, "scalar": Limiting}[kind]()
-        self.second, self.third = Dense(), Resetting() if kind == "reset" else Dense()
+        self.first = Flagging() if "reset" in kind else Timing() if kind == "timer" else Limiting()
+        self.second, self.third = Dense(), Resetting() if "reset" in kind else Dense()
 
     def forward(self, values):
-        if self.kind == "reset":
-            return self.third(self.second(self.first(values, self.flags)), self.flags, self.has_trigger)
+        if "reset" in self.kind:
+            flags = self.flags[:1] if self.kind == "view_reset" else self.flags
+            hidden = self.first(values, flags, self.kind == "rare_reset")
+            return self.third(self.second(hidden), flags, self.has_trigger)
         if self.kind == "timer":
             return self.third(self.second(self.first(values, np.zeros(1), self.has_trigger)))
+        scalar_type, scale = np.float32 if self.kind == "scalar" else Fraction, 1
         try:
-            hidden = self.first(values, np.float32 if self.has_trigger else float)
+            hidden = self.first(values, scalar_type if self.has_trigger else float)
         except RangeError as error:
-            print(f"retrying, since the minimum is {error.minimum:.2f}")
-            hidden = self.first(values)
-        return self.third(self.second(hidden))
+            print(f"retrying, since the minimum is {float(error.minimum):.2f}")
+            hidden, scale = self.first(values), float(error.minimum) if self.kind == "scalar" else 1
+        return self.third(self.second(hidden)) * scale
 
 
 class Network(nn.Module):
@@ -283,10 +288,16 @@ def test_exception_of_a_module_that_the_stage_has_not_imported_gets_its_base_cla
     assert repr(table.decode_error(data)) == "KeyError('negative input')"
 
 
+@pytest.mark.parametrize("kind", ["reset", "view_reset"])
+def test_array_that_a_later_stage_resets_trains_or_is_refused(kind, tmp_path):
+    with pytest.raises(InvalidInputError, match="output differs"):
+        assert_triggered_model_equals_unsplit(kind, True, tmp_path)
+
+
 @parametrize_trigger("a write that changes nothing in its own stage is not sent", AssertionError)
-def test_array_that_a_later_stage_resets_trains_or_is_refused(has_trigger, tmp_path):
+def test_rare_write_to_an_array_that_a_later_stage_resets_trains_or_is_refused(has_trigger, tmp_path):
     with contextlib.suppress(*[InvalidInputError] if has_trigger else []):
-        assert_triggered_model_equals_unsplit("reset", has_trigger, tmp_path)
+        assert_triggered_model_equals_unsplit("rare_reset", has_trigger, tmp_path)
 
 
 @parametrize_trigger("the duration is in the stage's output", InvalidInputError)
@@ -294,6 +305,19 @@ def test_unread_duration_in_an_array_argument_is_accepted(has_trigger, tmp_path)
     assert_triggered_model_equals_unsplit("timer", has_trigger, tmp_path)
 
 
-@parametrize_trigger("a later stage gets a placeholder for the scalar", TypeError)
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_handler_reads_a_numpy_scalar_of_its_exception(has_trigger, tmp_path):
     assert_triggered_model_equals_unsplit("scalar", has_trigger, tmp_path)
+
+
+@pytest.mark.parametrize("value", [np.True_, np.uint8(7), np.float16(0.1), np.float64(0.1), np.complex64(1j)])
+def test_numpy_scalar_is_encoded_only_in_an_exception(value):
+    table = ResultTable([], [])
+    (decoded,) = table.decode_error(table.encode_error(ValueError([value]))).args[0]
+    assert (type(decoded), decoded) == (type(value), value)
+    assert table.encode_value(value) == ["absent", type(value).__name__]
+
+
+@parametrize_trigger("a later stage gets a placeholder for the object", TypeError)
+def test_handler_reads_another_object_of_its_exception(has_trigger, tmp_path):
+    assert_triggered_model_equals_unsplit("fraction", has_trigger, tmp_path)

@@ -573,10 +573,27 @@ class EnumeratedRate(Base):
         return super().compute_loss(output, batch)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guard matches no loop with enumerate")
 def test_rate_that_a_loop_with_enumerate_sets_trains_or_is_refused(tmp_path):
     with contextlib.suppress(InvalidInputError):
         assert_equals_unsplit(start_pipeline(create_job(EnumeratedRate, kind="named")), BATCHES, tmp_path)
+
+
+class IndexedRate(Base):
+    """The loop has no condition, but its index selects the head's group."""
+
+    def create_optimizer(self, module):
+        self.factors = [0.1 if name == "1" else 1 for name, _ in module.named_children()]
+        return RateFromLoss.create_optimizer(self, module)
+
+    def compute_loss(self, output, batch):
+        if batch["features"].max() > 5:
+            for index, group in enumerate(self.optimizer.param_groups):
+                group["lr"] *= self.factors[index]
+        return super().compute_loss(output, batch)
+
+
+def test_rate_of_the_head_that_the_index_of_a_loop_selects_trains(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(IndexedRate, kind="named")), BATCHES, tmp_path)
 
 
 class SelectedRate(Base):

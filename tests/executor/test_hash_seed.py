@@ -20,12 +20,14 @@ from livestage.feed.model_updates import check_model_code
 from livestage.protocol import hash_seed
 from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
+from livestage.replay import replay_log
 from livestage.storage.snapshots import write_snapshot
 from tests.commands import ROOT, run_command
 from tests.compute.components import Dense
 from tests.compute.pipeline import LocalPipeline
 from tests.known_bugs.split_models import Sequence
-from tests.known_bugs.test_split_models import create_job
+from tests.known_bugs.test_split_models import BATCHES, create_job
+from tests.replay.logs import create_entry, write_log
 
 
 class HashedWeights(Sequence):
@@ -35,6 +37,11 @@ class HashedWeights(Sequence):
         layer = Dense()
         nn.init.constant_(layer.linear.bias, hash("sliding_attention") % 10**6 / 10**6)
         return nn.Sequential(layer, Dense())
+
+
+class DenseLayers(HashedWeights):
+    def build_unsplit(self):
+        return nn.Sequential(Dense(), Dense())
 
 
 def compute_initial_digest(manifest):
@@ -89,12 +96,27 @@ def test_workers_of_an_upgraded_job_with_different_hash_seeds_agree(monkeypatch)
     assert count_initial_digests(monkeypatch, create_manifest(monkeypatch, "1", "upgraded"), ("1", "2")) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export records no seed")
-def test_successor_keeps_the_hash_seed(monkeypatch, tmp_path):
-    set_startup_seed(monkeypatch, "42")
-    executors = LocalPipeline(job := create_job(HashedWeights)).executors
+def export_by_replay(manifest, directory):
+    write_log(directory / "log", manifest, [create_entry(LocalPipeline(manifest.config), BATCHES[0])])
+    replay_log(directory / "log", path := directory / "weights.safetensors", core_count=1)
+    return str(path)
+
+
+@pytest.mark.parametrize(("seed", "other_seed"), [("42", ""), ("0", "42")])
+def test_successor_keeps_the_hash_seed(monkeypatch, tmp_path, seed, other_seed):
+    set_startup_seed(monkeypatch, seed)
+    job = create_job(DenseLayers)
+    job = replace(job, initial_snapshot=export_by_replay(build_manifest(job), tmp_path))
+    assert build_manifest(job).fingerprint["PYTHONHASHSEED"] == seed
+    set_startup_seed(monkeypatch, other_seed)
+    with pytest.raises(InvalidInputError, match=f"run this command with PYTHONHASHSEED={seed}"):
+        build_manifest(job)
+
+
+def test_successor_of_an_export_without_a_hash_seed_has_that_of_its_command(monkeypatch, tmp_path):
+    executors = LocalPipeline(job := create_job(DenseLayers)).executors
     write_snapshot(path := tmp_path / "weights.safetensors", 0, [item.capture() for item in executors])
-    set_startup_seed(monkeypatch, "")
+    set_startup_seed(monkeypatch, "42")
     assert build_manifest(replace(job, initial_snapshot=str(path))).fingerprint["PYTHONHASHSEED"] == "42"
 
 
@@ -137,12 +159,38 @@ def test_command_builds_the_stages_with_the_hash_seed_of_the_executors(tmp_path)
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restarted interpreter keeps -E")
 def test_command_that_ignores_the_environment_has_the_hash_seed_or_is_refused(tmp_path):
     save_config(path := tmp_path / "job.toml", create_job(FixedSeedOnly))
     command = [sys.executable, "-E", "-m", "livestage", "check", path]
     result = subprocess.run(command, capture_output=True, text=True, timeout=120, cwd=ROOT)
-    assert result.returncode == 0 or "PYTHONHASHSEED" in result.stderr, result.stderr
+    assert result.returncode == 0, result.stderr
+
+
+_RESTARTING_PROGRAM = """
+import sys
+from livestage.executor.hash_seed import has_hash_seed, restart_with_fixed_hash_seed
+assert has_hash_seed("42") == (hash("key") == int(sys.argv[1]))
+restart_with_fixed_hash_seed()
+assert has_hash_seed("42")
+flags = sys.flags
+print(hash("key"), flags.no_user_site, flags.safe_path, flags.optimize, sys._xoptions, sys.path, sys.argv)
+"""
+
+
+@pytest.mark.parametrize("options", ["-E -c", "-I -c", "-R -c", "-sEc", "-X EIR -XRIE -Ic", "-Es program.py"])
+def test_restart_keeps_the_effects_of_options_that_ignore_the_hash_seed(options, tmp_path):
+    def run_python(*arguments):
+        environment = os.environ | {"PYTHONHASHSEED": "42", "PYTHONPATH": str(tmp_path / "extra")}
+        command = [sys.executable, *arguments]
+        return subprocess.check_output(command, env=environment, cwd=tmp_path, text=True, timeout=60).split()
+
+    def run_program(source):
+        (tmp_path / "program.py").write_text(source)
+        return run_python(*options.split(), *[source] * options.endswith("c"), expected_hash, "-E")
+
+    (expected_hash,) = run_python("-c", "print(hash('key'))")
+    _, *settings = run_program("import sys\n" + _RESTARTING_PROGRAM.partition('"42")\n')[2])
+    assert run_program(_RESTARTING_PROGRAM) == [expected_hash, *settings]
 
 
 @pytest.mark.parametrize("command", ["feed", "evaluate", "export", "forecast", "validate"])

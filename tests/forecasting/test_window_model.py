@@ -19,6 +19,7 @@ from livestage.forecasting.evaluation import load_forecaster
 from livestage.forecasting.jobs import create_forecaster_job
 from livestage.forecasting.window_model import WindowModel
 from livestage.forecasting.windows import build_window_batch, compute_normalization
+from livestage.protocol import hash_seed
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.errors import InvalidInputError
@@ -122,6 +123,15 @@ class ListingForecaster(FeatureForecaster):
 
     def get_forecast(self, output):
         return output + 0 * self.layer.bias
+
+
+def test_forecast_with_another_hash_seed_is_refused(tmp_path, monkeypatch):
+    save_config(job_path := tmp_path / "job.toml", job := create_job())
+    monkeypatch.setattr(hash_seed, "_STARTUP_VALUE", "42")
+    load_forecaster(snapshot := start_pipeline(job).export(tmp_path / "snapshot"), job_path)
+    monkeypatch.setattr(hash_seed, "_STARTUP_VALUE", "")
+    with pytest.raises(InvalidInputError, match="run this command with PYTHONHASHSEED=42"):
+        load_forecaster(snapshot, job_path)
 
 
 def test_forecast_uses_the_trained_parameters_under_every_reference(tmp_path):

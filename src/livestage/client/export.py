@@ -15,6 +15,7 @@ from livestage.client.errors import UnavailableError
 from livestage.client.peer import Peer
 from livestage.client.snapshot_sink import SnapshotSink
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
+from livestage.protocol.hash_seed import HASH_SEED_VARIABLE
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import TlsConfig
 from livestage.protocol.snapshots import ExportSources
@@ -84,10 +85,10 @@ def download_snapshot(
     timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
     on_progress: ProgressCallback | None = None,
 ) -> int:
-    sources = cluster.get_sources(None)
+    sources, hash_seed = cluster.get_sources(None), manifest.fingerprint.get(HASH_SEED_VARIABLE)
     try:
         with (
-            contextlib.closing(SnapshotSink(output, full_state)) as sink,
+            contextlib.closing(SnapshotSink(output, full_state, hash_seed)) as sink,
             Peer(tls, manifest.job_id) as peer,
             contextlib.closing(DownloadPool(peer, sink)) as pool,
         ):

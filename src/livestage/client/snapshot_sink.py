@@ -80,9 +80,10 @@ class SnapshotSink:
     `path` changes only in `finish`. The owner calls `close` in every case.
     """
 
-    def __init__(self, path: Path, full_state: bool) -> None:
+    def __init__(self, path: Path, full_state: bool, hash_seed: str | None = None) -> None:
         self._path = path
         self._full_state = full_state
+        self._hash_seed = hash_seed
         self._create_file()
         self._step = 0
         self._searches: list[_TrailerSearch] = []
@@ -167,7 +168,7 @@ class SnapshotSink:
     def _create_layout(self) -> None:
         trailers = [search.trailer for search in self._searches if search.trailer is not None]
         digests = [search.descriptor.compute_state_digest() for search in self._searches]
-        header, ranges = plan_snapshot(self._step, trailers, digests, self._full_state)
+        header, ranges = plan_snapshot(self._step, trailers, digests, self._full_state, self._hash_seed)
         extents: list[list[Extent]] = [[] for _ in self._searches]
         file_size = len(header)
         for stage, byte_range in ranges:

@@ -26,8 +26,13 @@ def get_job_hash_seed(fingerprint: Mapping[str, str]) -> str:
 
 def check_hash_seed(fingerprint: Mapping[str, str]) -> None:
     """Raise `InvalidInputError` unless model code in this process has the job's seed."""
-    if (actual := get_process_hash_seed()) != (expected := get_job_hash_seed(fingerprint)):
+    check_recorded_hash_seed(fingerprint.get(HASH_SEED_VARIABLE), "the job")
+
+
+def check_recorded_hash_seed(expected: str | None, source: str) -> None:
+    """`expected` is `None` if `source`, a job or a snapshot, has recorded no seed."""
+    if expected not in (None, actual := get_process_hash_seed()):
         raise InvalidInputError(
-            f"{HASH_SEED_VARIABLE} is {actual}, but the job has {expected}, which orders sets differently; "
+            f"{HASH_SEED_VARIABLE} is {actual}, but {source} has {expected}, which orders sets differently; "
             f"run this command with {HASH_SEED_VARIABLE}={expected}"
         )

@@ -17,6 +17,7 @@ from livestage.compute.manifest import find_fingerprint_differences
 from livestage.compute.numerics import activate_profile, compute_fingerprint, get_core_count
 from livestage.executor.cores import choose_thread_count, count_usable_cores
 from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.hash_seed import HASH_SEED_VARIABLE
 from livestage.protocol.job import JobManifest
 from livestage.protocol.revisions import apply_revision
 from livestage.protocol.state import StateDescriptor, StateImage
@@ -45,6 +46,8 @@ class ReplayResult:
     step: int
     images: list[StateImage]
     """Each stage's state at `step`, with the digest that the log records."""
+    hash_seed: str | None = None
+    """The `PYTHONHASHSEED` in the job's manifest."""
 
 
 def replay_log(
@@ -66,7 +69,7 @@ def replay_log(
     result = _restore_snapshot(log_directory, until_step, from_snapshot) or replay_states(
         log_directory, until_step, from_snapshot, core_count=core_count, on_progress=on_progress
     )
-    write_snapshot(output, result.step, result.images, full_state)
+    write_snapshot(output, result.step, result.images, full_state, result.hash_seed)
     return result
 
 
@@ -89,7 +92,8 @@ def _restore_snapshot(log_directory: Path, step: int | None, snapshot: Path | No
             return None
         for _ in log.iterate_entries(origin.step + 1, step):  # Checks the hash chain.
             pass
-        return ReplayResult(step, step, list(map(reader.read_image, range(reader.stage_count))))
+        images = list(map(reader.read_image, range(reader.stage_count)))
+        return ReplayResult(step, step, images, log.manifest.fingerprint.get(HASH_SEED_VARIABLE))
 
 
 def _list_inputs(log_directory: Path, from_snapshot: Path | None) -> list[Path]:
@@ -191,7 +195,7 @@ def _replay_steps(
             StateImage(descriptor, memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)))
             for descriptor, file in zip(descriptors, files, strict=True)
         ]
-    return ReplayResult(origin.step, last_step, images)
+    return ReplayResult(origin.step, last_step, images, log.manifest.fingerprint.get(HASH_SEED_VARIABLE))
 
 
 def choose_process_count(stage_count: int, core_count: int) -> int:

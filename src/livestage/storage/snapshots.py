@@ -44,6 +44,7 @@ MAX_HEADER_BYTES = 100_000_000
 _VERSION_KEY = "livestage_format_version"
 _STAGES_KEY = "livestage_stages"
 _ASSIGNED_KEY = "livestage_assigned_buffers"
+_HASH_SEED_KEY = "livestage_hash_seed"
 _LENGTH_SIZE = 8
 _MAX_HEADER_BYTES = 100_000_000
 _CHECKSUM_BLOCK_BYTES = 1 << 20
@@ -66,7 +67,13 @@ def _get_stage_tensor_name(entry: TensorEntry, stage: int) -> str:
     return f"livestage/stage-{stage}/{entry.kind.value}/{entry.name}"
 
 
-def write_snapshot(path: Path, step: int, images: Sequence[StateImage], full_state: bool = False) -> None:
+def write_snapshot(
+    path: Path,
+    step: int,
+    images: Sequence[StateImage],
+    full_state: bool = False,
+    hash_seed: str | None = None,
+) -> None:
     """Durably replace `path` with a snapshot of `images`, which has one image per stage.
 
     Equal arguments give equal bytes. Tensors go from the images to the file without a copy, so the
@@ -74,18 +81,24 @@ def write_snapshot(path: Path, step: int, images: Sequence[StateImage], full_sta
     """
     trailers = [read_trailer(image.data) for image in images]
     digests = [image.descriptor.compute_state_digest() for image in images]
-    header, ranges = plan_snapshot(step, trailers, digests, full_state)
+    header, ranges = plan_snapshot(step, trailers, digests, full_state, hash_seed)
     _write_file(path, [header, *(images[stage].data[byte_range] for stage, byte_range in ranges)])
 
 
 def plan_snapshot(
-    step: int, trailers: Sequence[StateTrailer], state_digests: Sequence[bytes], full_state: bool
+    step: int,
+    trailers: Sequence[StateTrailer],
+    state_digests: Sequence[bytes],
+    full_state: bool,
+    hash_seed: str | None,
 ) -> tuple[bytes, list[tuple[int, slice]]]:
     """Return the start of the file, and each following tensor as its stage and its range in that image."""
     metadata = {"format": "pt", "step": str(step), _VERSION_KEY: str(SNAPSHOT_FORMAT_VERSION)}
     for key in (BUILD_VERSION_KEY, IMPORT_SEEDS_KEY):
         if trailers and (value := trailers[0].find_integer(key)):
             metadata[key] = value
+    if hash_seed is not None:
+        metadata[_HASH_SEED_KEY] = hash_seed
     if full_state:
         stages = [
             _StageMetadata(trailer.layout.entries, trailer.values, digest.hex())
@@ -199,6 +212,8 @@ class SnapshotReader:
             self.has_legacy_build = self.step is not None and BUILD_VERSION_KEY not in metadata
             """Whether it is an export of a job without `build_version`."""
             self.uses_import_seeds = IMPORT_SEEDS_KEY in metadata
+            self.hash_seed = metadata.get(_HASH_SEED_KEY)
+            """The `PYTHONHASHSEED` of the exported job, if its manifest has one."""
             version = metadata.get(_VERSION_KEY, str(SNAPSHOT_FORMAT_VERSION))
             if version != str(SNAPSHOT_FORMAT_VERSION):
                 raise ValueError(f"format version is {version}, expected {SNAPSHOT_FORMAT_VERSION}")

@@ -68,14 +68,27 @@ def _find_changed_numbers(previous: dict[str, Any], group: dict[str, Any]) -> se
     }
 
 
+def _remove_unused_index(loop: ast.For, nodes: Iterable[ast.AST]) -> tuple[ast.expr, ast.expr]:
+    """Return the target and iterable of `loop`, without an `enumerate` whose index is not in `nodes`."""
+    match loop.target, loop.iter:
+        case (
+            ast.Tuple(elts=[ast.Name(id=variable), target]),
+            ast.Call(func=ast.Name(id="enumerate"), args=[iterable, *_]),
+        ) if not any(isinstance(node, ast.Name) and node.id == variable for node in nodes):
+            return target, iterable
+    return loop.target, loop.iter
+
+
 def _sets_every_group(statement: ast.AST, index: SourceIndex) -> bool:
     """Return whether `statement` sets an item in every iteration of a loop over `param_groups`.
 
     Any use of the group, except for the items that the loop sets and `initial_lr`, may be a selection.
     """
-    match index.parents[statement]:
-        case ast.For(target=ast.Name(id=variable), iter=ast.Attribute(attr="param_groups")) as loop:
-            nodes = [node for item in loop.body for node in ast.walk(item)]
+    if not isinstance(loop := index.parents[statement], ast.For):
+        return False
+    nodes = [node for item in loop.body for node in ast.walk(item)]
+    match _remove_unused_index(loop, nodes):
+        case ast.Name(id=variable), ast.Attribute(attr="param_groups"):
             uses = [
                 index.parents[node] for node in nodes if isinstance(node, ast.Name) and node.id == variable
             ]

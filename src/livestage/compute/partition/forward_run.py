@@ -21,6 +21,7 @@ from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 import torch
 from msgspec import Struct
 from torch import nn
@@ -135,6 +136,7 @@ class ForwardRun(TorchFunctionMode):
         return get_gradient_edges(dict(zip(indices, sent_tensors, strict=True)))
 
     def run_module(self, root: nn.Module) -> Any:
+        self._root = root
         _intercept_autograd_functions()
         intercept_l1_loss()
         with self._contexts, _suspend_garbage_collection():
@@ -273,7 +275,7 @@ class ForwardRun(TorchFunctionMode):
     def _record_layer(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
         references = list(_iterate_references((arguments, options), set()))
         hooks = [(hook, _list_hook_references([hook])) for hook in self._list_new_hooks(function)]
-        observer = ArgumentWrites(references if self._rules.has_call_fixes else [])
+        observer = ArgumentWrites(references if self._rules.has_call_fixes else [], self._is_write_omitted)
         try:
             result = function(*arguments, **options)
         except Exception as error:
@@ -294,6 +296,17 @@ class ForwardRun(TorchFunctionMode):
             name, self._table.encode_value(result), observer.encode_writes((arguments, options))
         )
         return result
+
+    def _is_write_omitted(self, array: np.ndarray) -> bool:
+        """The trial of a split must fail if its output depends on a write to an array that the module keeps.
+
+        No earlier stage sees a later one's write to such an array, so its next write may change nothing.
+        """
+        attributes = [vars(module) for module in self._root.modules()] if self._rules.is_planning else []
+        return any(
+            isinstance(item, np.ndarray) and np.may_share_memory(item, array)
+            for item in _iterate_references(attributes, set())
+        )
 
     def _has_stored_tensor(self, hook: Any, previous: list[object]) -> bool:
         """A tensor that `forward` only logs does not count."""

@@ -91,8 +91,11 @@ class ResultTable:
             tensor for tensor, record in zip(self._tensors, records, strict=True) if record.is_sent
         ]
 
-    def encode_value(self, value: Any) -> Any:
-        """A scalar stands for itself. Any other value is a list that starts with a type tag."""
+    def encode_value(self, value: Any, encodes_numpy_scalars: bool = False) -> Any:
+        """A Python scalar stands for itself. Any other value is a list that starts with a type tag.
+
+        In a call's result, a NumPy scalar is a placeholder, since the logs have that payload's digest.
+        """
         kind = type(value)
         if kind in (type(None), bool, int, float, str):
             return value
@@ -104,17 +107,20 @@ class ResultTable:
             return [kind.__name__, str(value).removeprefix("torch.")]
         if kind is np.ndarray and value.dtype.kind in "biufc":
             return ["array", value.dtype.str, value.shape, value.tobytes()]
+        if encodes_numpy_scalars and isinstance(value, np.generic) and value.dtype.kind in "biufc":
+            return ["scalar", value.dtype.str, value.tobytes()]
         if _find_record_type(kind.__module__, kind.__qualname__) is not kind:
             return ["absent", kind.__name__]
         contents = (
             value.items() if isinstance(value, dict) else value if isinstance(value, tuple | list) else ()
         )
-        attributes = {name: self.encode_value(item) for name, item in getattr(value, "__dict__", {}).items()}
+        encode_item = functools.partial(self.encode_value, encodes_numpy_scalars=encodes_numpy_scalars)
+        attributes = {name: encode_item(item) for name, item in getattr(value, "__dict__", {}).items()}
         return [
             "record",
             kind.__module__,
             kind.__qualname__,
-            list(map(self.encode_value, contents)),
+            list(map(encode_item, contents)),
             attributes,
         ]
 
@@ -128,6 +134,8 @@ class ResultTable:
                 return torch.device(name)
             case ["array", dtype, shape, content]:
                 return np.frombuffer(content, dtype).reshape(shape).copy()
+            case ["scalar", dtype, content]:
+                return np.frombuffer(content, dtype)[0]
             case ["absent", name]:
                 return AbsentObject(name)
             case ["record", module_name, name, items, attributes] if kind := _find_record_type(
@@ -145,7 +153,7 @@ class ResultTable:
         """Return `None` if `decode_error` would not give the class and the message of `error`."""
         names = [[base.__module__, base.__qualname__] for base in type(error).__mro__]
         arguments = [_ADDRESS.sub("0x", item) if type(item) is str else item for item in error.args]
-        data = [names, self.encode_value([arguments, vars(error)])]
+        data = [names, self.encode_value([arguments, vars(error)], encodes_numpy_scalars=True)]
         with contextlib.suppress(Exception):  # The class's `__new__` or `__str__` may raise.
             decoded = self.decode_error(data)
             messages = {_ADDRESS.sub("0x", str(item)) for item in (error, decoded)}

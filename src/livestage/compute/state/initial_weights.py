@@ -12,6 +12,7 @@ from torch import nn
 from livestage.compute.pretrained import convert_checkpoint
 from livestage.compute.tensors import TORCH_DTYPES, read_tensor_bytes, view_as_bytes
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.hash_seed import check_recorded_hash_seed
 from livestage.protocol.job import BUILD_VERSION, JobConfig
 from livestage.storage.snapshots import SnapshotReader
 from livestage.storage.state_layout import TensorEntry
@@ -21,9 +22,10 @@ _EXACT_CONVERSIONS = {"F32": ("BF16", "F16"), "F64": ("BF16", "F16", "F32")}
 
 
 def resolve_build_version(config: JobConfig, snapshot: Path | str | None) -> JobConfig:
-    """The weights of an export fit only the random constants with which they were trained."""
+    """The weights of an export fit only the random constants and the hash seed of their training."""
     if snapshot is not None:
         with SnapshotReader(Path(snapshot)) as reader:
+            check_recorded_hash_seed(reader.hash_seed, f"snapshot {str(snapshot)!r}")
             if reader.has_legacy_build:
                 return replace(config, uses_import_seeds=reader.uses_import_seeds or config.uses_import_seeds)
     return replace(config, build_version=BUILD_VERSION, uses_import_seeds=UNSET)
