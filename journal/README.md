@@ -490,6 +490,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`squeeze()` changed the result in microbatches of one row](bugs/one-row-changes-result.md)
 - [The loss set the rate of the last stage only](bugs/loss-sets-rate-of-last-stage.md)
 - [A loop with `enumerate` set the rate of the last stage only](bugs/enumerated-groups-escape-rate-guard.md)
+- [Gradient accumulation through `zero_grad` dropped batches](bugs/optimizer-zero-grad-ignored.md)
 - [Some logs of 381b7df with Adam do not replay (open)](bugs/adam-layout-change-breaks-replay.md)
 - [A hook that only records large gradients is refused with shards (open)](bugs/gradient-spike-log-refused.md)
 - [A loss that set only the head's rate halted the job](bugs/head-rate-from-loss-halts.md)
