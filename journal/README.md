@@ -491,6 +491,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The loss set the rate of the last stage only](bugs/loss-sets-rate-of-last-stage.md)
 - [A loop with `enumerate` set the rate of the last stage only](bugs/enumerated-groups-escape-rate-guard.md)
 - [Gradient accumulation through `zero_grad` dropped batches](bugs/optimizer-zero-grad-ignored.md)
+- [A random draw in the optimizer hid its global clip](bugs/random-update-hides-global-clip.md)
 - [Some logs of 381b7df with Adam do not replay (open)](bugs/adam-layout-change-breaks-replay.md)
 - [A hook that only records large gradients is refused with shards (open)](bugs/gradient-spike-log-refused.md)
 - [A loss that set only the head's rate halted the job](bugs/head-rate-from-loss-halts.md)

@@ -13,6 +13,11 @@ import torch
 from msgspec.structs import replace
 
 from livestage.compute.check.paging import PagedImagePool, Pager, page_tensors, repeat_values
+from livestage.compute.check.random_updates import (
+    LARGE_GRADIENT_NORM,
+    LARGE_LEARNING_RATE,
+    find_dependent_parameter,
+)
 from livestage.compute.check.splitting import (
     RELATIVE_TOLERANCE,
     compute_distance,
@@ -46,8 +51,6 @@ _MAX_ROW_COUNT = 4
 _MAX_PAGED_ROW_COUNT = 2
 _UPDATE_TOLERANCE = 1e-2
 _GROUP_KEYS = ("initial_lr", "lr", "weight_decay", "momentum", "betas", "eps")
-_LARGE_GRADIENT_NORM = 1e6
-_LARGE_LEARNING_RATE = 1e-2
 _FORWARD_CAUSE = (
     "a value passes between stages through an attribute, a hook, a random generator or a shared object, or "
     "compute_loss reads another stage's layer, or state is kept in a file or another library's object; "
@@ -184,6 +187,7 @@ class _Comparison:
         self._config, self._attempt, self._pager = config, attempt, pager
         self._stages = range(config.stage_count)
         self._trained_ids: set[int] = set()
+        self._has_random_update = False
         self._pools = [PagedImagePool(pager) if pager else None for _ in self._stages]
         self._unsplit = UnsplitModel(config, attempt.chains_stages, attempt.whole_gradient_norm is not None)
         self._executors = list(map(self._create_executor, self._stages))
@@ -241,6 +245,8 @@ class _Comparison:
                 further_attempt = self._attempt._replace(whole_gradient_norm=self._compute_gradient_norm())
         if len(self._stages) > 1 and not all(item.built.state.has_fixed_layout for item in self._executors):
             self._compare_large_update()
+        if len(self._stages) > 1 and self._has_random_update and self._pager is None:
+            self._check_random_update()
         return further_attempt if len(self._stages) > 1 and self._unsplit.has_side_path else None
 
     def _compute_gradient_norm(self) -> float:
@@ -299,6 +305,15 @@ class _Comparison:
         if difference is not None:
             raise InvalidInputError(difference)
 
+    def _check_random_update(self) -> None:
+        if name := find_dependent_parameter(
+            lambda: UnsplitModel(self._config, self._attempt.chains_stages, False),
+            self._attempt.examples[0].batch,
+            [dict(iterate_tensors(executor.module)) for executor in self._executors],
+            self._config.max_gradient_norm or math.inf,
+        ):
+            raise _create_difference_error(f"with a large gradient, the new value of {name!r}", _UPDATE_CAUSE)
+
     def _enlarge_gradient(self, total: Reduction) -> Reduction:
         """Scale the first nonzero float32 gradient, and return the new `total`."""
         for stage in self._stages:
@@ -311,9 +326,9 @@ class _Comparison:
                         and expected.grad is not None
                         and (norm := compute_norm(actual.grad.to_dense())) > 1e-12
                     ):
-                        actual.grad.mul_(_LARGE_GRADIENT_NORM / norm)
-                        expected.grad.mul_(_LARGE_GRADIENT_NORM / norm)
-                        return Reduction(total.loss, total.squared_norm + _LARGE_GRADIENT_NORM**2)
+                        actual.grad.mul_(LARGE_GRADIENT_NORM / norm)
+                        expected.grad.mul_(LARGE_GRADIENT_NORM / norm)
+                        return Reduction(total.loss, total.squared_norm + LARGE_GRADIENT_NORM**2)
         return total
 
     def _enlarge_learning_rates(self) -> None:
@@ -328,7 +343,7 @@ class _Comparison:
             if actual.requires_grad
         ):
             for group in groups:
-                group["lr"] = max(group["lr"], _LARGE_LEARNING_RATE) if group["lr"] else 0.0
+                group["lr"] = max(group["lr"], LARGE_LEARNING_RATE) if group["lr"] else 0.0
 
     def _compare_groups(self, prefix: str, stage: int) -> None:
         """The updates of a warm-up are too small to show a wrong setting. Also record `_trained_ids`."""
@@ -464,6 +479,7 @@ class _Comparison:
         }
         has_update = self._unsplit.apply_update(total.loss)
         has_random_update = self._unsplit.has_drawn
+        self._has_random_update |= has_update and has_random_update
         for stage in self._stages:
             with self._activate_stage(stage) as executor:
                 with report_model_errors(f"stage {stage}"):

@@ -14,7 +14,11 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from torch.utils._pytree import tree_leaves
 
 from livestage.compute.executor import construct_model
-from livestage.compute.guards.generators import has_drawn_since_restart, seed_generators
+from livestage.compute.guards.generators import (
+    encode_generator_states,
+    has_drawn_since_restart,
+    seed_generators,
+)
 from livestage.compute.guards.global_flags import Flags, read_flags, use_flags, write_flags
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.guards.reachable_code import list_reachable_code
@@ -97,6 +101,8 @@ def _has_nonzero_gradient(parameter: nn.Parameter) -> bool:
 class UnsplitModel:
     has_drawn = False
     """Whether the last `compute_gradients` or `apply_update` drew a random number."""
+    generator_states = b""
+    """At the end of that call."""
     has_side_path = False
     """Whether a loss has used a parameter or a stored activation, besides the module's output."""
     _zero_grad: Callable[[], object] | None = None
@@ -132,6 +138,7 @@ class UnsplitModel:
     def _detect_draws(self) -> Iterator[None]:
         state = torch.get_rng_state()
         yield
+        self.generator_states = encode_generator_states(self.global_variables.generators)
         is_default_used = not torch.equal(state, torch.get_rng_state())
         self.has_drawn = is_default_used or has_drawn_since_restart(self.global_variables.generators)
 

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import pickle
 import random
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -49,6 +50,12 @@ def set_generator_state(generator: Generator, state: Any) -> None:
             generator.set_state(state)
         case _:
             generator.set_state(torch.from_numpy(state))
+
+
+def encode_generator_states(global_generators: Iterable[tuple[str, Generator]]) -> bytes:
+    """Include the default generators."""
+    generators = (torch.default_generator, *(generator for _, generator in global_generators))
+    return pickle.dumps([random.getstate(), np.random.get_state(), *map(get_generator_state, generators)])
 
 
 def _derive_seed(seed: int, name: object) -> int:

@@ -1,18 +1,15 @@
 """Brings a newly built scheduler to the position of a stored state."""
 
 import contextlib
-import pickle
-import random
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
-import numpy as np
 import torch
 from torch.optim.lr_scheduler import LambdaLR, ReduceLROnPlateau
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
-from livestage.compute.guards.generators import Generator, get_generator_state, seed_generators
+from livestage.compute.guards.generators import Generator, encode_generator_states, seed_generators
 from livestage.compute.guards.host_inputs import SubstitutedInputs
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
@@ -99,9 +96,11 @@ class Schedule:
     def _advance_version(self, start: ScheduleVersion, position: int) -> ScheduleVersion:
         self.restore_version(start)
         with self._isolate_scheduler(seed=start.position):
-            generator_states = self._encode_generator_states()
+            generator_states = encode_generator_states(self._generators)
             self._take_steps(start.position, position)
-            is_deterministic = start.is_deterministic and self._encode_generator_states() == generator_states
+            is_deterministic = (
+                start.is_deterministic and encode_generator_states(self._generators) == generator_states
+            )
         changes = self._attributes.capture(keeps_unread=True)
         return ScheduleVersion(position, changes, self._encode_settings(), is_deterministic)
 
@@ -164,7 +163,3 @@ class Schedule:
                 self._attributes.restore(initial)
         for _ in range(start, stop):
             self._optimizer.advance_scheduler(0.0)
-
-    def _encode_generator_states(self) -> bytes:
-        generators = (torch.default_generator, *(generator for _, generator in self._generators))
-        return pickle.dumps([random.getstate(), np.random.get_state(), *map(get_generator_state, generators)])

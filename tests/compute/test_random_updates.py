@@ -1,0 +1,85 @@
+"""An optimizer that draws random numbers must not combine the gradients of several stages."""
+
+import random
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from livestage.compute.manifest import build_manifest
+from livestage.protocol.errors import InvalidInputError
+from tests.compute.components import Dense
+from tests.known_bugs.split_models import Sequence
+from tests.known_bugs.test_split_models import create_job
+
+
+def add_noise(kind, parameters):
+    if kind == "flat":
+        sizes = [item.numel() for item in parameters]
+        for parameter, noise in zip(parameters, torch.randn(sum(sizes)).split(sizes), strict=True):
+            parameter.grad += noise.view_as(parameter)
+    elif kind == "choice":
+        random.choice(parameters).grad = None
+    elif kind == "threshold":  # The draw count depends on the gradients.
+        for gradient in (item.grad for item in parameters):
+            mask = gradient.abs() < 0.01
+            gradient[mask] += torch.randn(int(mask.sum()))
+    elif kind == "numpy":
+        for parameter in parameters:
+            parameter.grad += torch.from_numpy(np.random.normal(size=parameter.shape))
+    else:
+        for parameter in parameters:
+            parameter.grad += torch.randn_like(parameter)
+
+
+class Model(Sequence):
+    source_modules = (__name__, *Sequence.source_modules)
+
+    def __init__(self, noise, clip):
+        super().__init__()
+        self.noise, self.clip = noise, clip
+
+    def build_unsplit(self):
+        return nn.Sequential(Dense(), Dense())
+
+    def create_optimizer(self, module):
+        def edit_gradients(*_):
+            groups = [list(layer.parameters()) for layer in module.children()]
+            for group in groups if self.clip == "layer" else [parameters]:
+                norm = nn.utils.clip_grad_norm_(group, 1e30 if self.clip == "assert" else 50)
+                assert self.clip != "assert" or norm < 1e4
+            add_noise(self.noise, parameters)
+
+        optimizer = torch.optim.SGD(parameters := list(module.parameters()), lr=1e-3)
+        optimizer.register_step_pre_hook(edit_gradients)
+        return optimizer
+
+    def create_scheduler(self, optimizer):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min(1, step / 500))
+
+
+@pytest.mark.parametrize(
+    "noise",
+    [
+        *("torch", "numpy", "flat"),
+        pytest.param(
+            "threshold",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="other draws"),
+        ),
+    ],
+)
+def test_global_clip_of_a_random_update_is_refused(noise):
+    with pytest.raises(InvalidInputError, match="combines the parameters of several stages"):
+        build_manifest(create_job(Model, noise=noise, clip="global"))
+
+
+@pytest.mark.parametrize("clip", ["layer", "assert"])
+@pytest.mark.parametrize("noise", ["torch", "flat", "choice", "threshold"])
+def test_random_update_of_each_layer_is_accepted(noise, clip):
+    build_manifest(create_job(Model, noise=noise, clip=clip))
+
+
+def test_global_clip_above_max_gradient_norm_is_accepted():
+    build_manifest(replace(create_job(Model, noise="torch", clip="global"), max_gradient_norm=1.0))
