@@ -578,6 +578,47 @@ def test_rate_that_a_loop_with_enumerate_sets_trains_or_is_refused(tmp_path):
         assert_equals_unsplit(start_pipeline(create_job(EnumeratedRate, kind="named")), BATCHES, tmp_path)
 
 
+class UpdatedRate(Base):
+    create_optimizer = RateFromLoss.create_optimizer
+
+    def compute_loss(self, output, batch):
+        if batch["features"].max() > 5:
+            for group in self.optimizer.param_groups:
+                group.update(lr=0.01)
+        return super().compute_loss(output, batch)
+
+
+class UpdatedRateByDict(Base):
+    create_optimizer = RateFromLoss.create_optimizer
+
+    def compute_loss(self, output, batch):
+        if batch["features"].max() > 5:
+            for group in self.optimizer.param_groups:
+                group.update({"lr": group["lr"] / 10})
+        return super().compute_loss(output, batch)
+
+
+class UpdatedHeadRate(Base):
+    create_optimizer = RateFromLoss.create_optimizer
+
+    def compute_loss(self, output, batch):
+        if batch["features"].max() > 5:
+            for group in self.optimizer.param_groups:
+                group.update(lr=0.01 if group["name"] == "1" else 0.1)
+        return super().compute_loss(output, batch)
+
+
+@pytest.mark.parametrize("model", [UpdatedRate, UpdatedRateByDict])
+def test_rate_that_a_loop_sets_with_update_halts(model):
+    pipeline = start_pipeline(create_job(model, kind="named"))
+    with pytest.raises(InvalidInputError, match="compute_loss changes 'lr'"):
+        pipeline.run_step(BATCHES[1])
+
+
+def test_rate_of_the_head_that_a_loop_sets_with_update_trains(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(UpdatedHeadRate, kind="named")), BATCHES, tmp_path)
+
+
 class IndexedRate(Base):
     """The loop has no condition, but its index selects the head's group."""
 

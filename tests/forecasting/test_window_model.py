@@ -125,6 +125,32 @@ class ListingForecaster(FeatureForecaster):
         return output + 0 * self.layer.bias
 
 
+class SqueezingLinear(nn.Linear):
+    mixes_rows = False
+
+    def forward(self, history):
+        output = super().forward(history).squeeze()
+        return output - output.mean(0) if self.mixes_rows else output
+
+
+class SqueezingForecaster(FeatureForecaster):
+    def build_stage(self, stage, stage_count):
+        return SqueezingLinear(24, 4)
+
+
+def test_model_that_squeezes_forecasts_one_row(tmp_path, monkeypatch):
+    job = replace(create_job(), model=f"{__name__}:SqueezingForecaster", stage_count=1)
+    save_config(job_path := tmp_path / "job.toml", job)
+    safetensors.torch.save_file(nn.Linear(24, 4).state_dict(), tmp_path / "snapshot")
+    forecaster = load_forecaster(tmp_path / "snapshot", job_path)
+    history = np.random.default_rng(0).normal(size=(3, 24))
+    expected = forecaster.predict_values(history)[:1]
+    np.testing.assert_allclose(forecaster.predict_values(history[:1]), expected, atol=1e-5)
+    monkeypatch.setattr(SqueezingLinear, "mixes_rows", True)
+    with pytest.raises(InvalidInputError, match=r"returned shape \[4\]"):
+        forecaster.predict_values(history[:1])
+
+
 def test_forecast_with_another_hash_seed_is_refused(tmp_path, monkeypatch):
     save_config(job_path := tmp_path / "job.toml", job := create_job())
     monkeypatch.setattr(hash_seed, "_STARTUP_VALUE", "42")

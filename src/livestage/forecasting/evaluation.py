@@ -92,6 +92,20 @@ class Forecaster:
 
         Only a row with a negative value can have a negative forecast.
         """
+        try:
+            return self._predict_rows(history)
+        except InvalidInputError:
+            if len(history) == 1:  # A model with `squeeze()` needs a second row, which must have no effect.
+                with suppress_model_errors():
+                    first, second = (
+                        self._predict_rows(np.concatenate([history, row]))[:1]
+                        for row in (history, _create_history(self, 1))
+                    )
+                    if not _are_different(first, second):
+                        return first
+            raise
+
+    def _predict_rows(self, history: FloatArray) -> FloatArray:
         batch = build_history_batch(history, self.options)
         with torch.no_grad(), report_model_errors("the forecast"):
             output = self._call_module({name: torch.from_numpy(array) for name, array in batch.items()})

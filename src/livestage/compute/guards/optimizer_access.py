@@ -79,6 +79,28 @@ def _remove_unused_index(loop: ast.For, nodes: Iterable[ast.AST]) -> tuple[ast.e
     return loop.target, loop.iter
 
 
+def _list_item_keys(use: ast.AST, index: SourceIndex) -> list[str | None]:
+    """Return the keys of `group[key]` or `group.update(...)`. `None` is an unknown key or another use."""
+    match use, index.parents[use]:
+        case ast.Subscript(slice=key), _:
+            return [get_name(key)]
+        case ast.Attribute(attr="update"), ast.Call(args=[], keywords=keywords):
+            return [keyword.arg for keyword in keywords]
+        case ast.Attribute(attr="update"), ast.Call(args=[ast.Dict(keys=keys)], keywords=[]):
+            return [get_name(key) if key else None for key in keys]
+    return [None]
+
+
+def _find_assignment(use: ast.AST, index: SourceIndex) -> ast.AST | None:
+    """Return the node that contains `group[key] = ...` or `group.update(...)` directly."""
+    match use, index.parents[use]:
+        case ast.Subscript(ctx=ast.Store()), statement:
+            return statement
+        case ast.Attribute(attr="update"), ast.Call() as call if call.func is use:
+            return index.parents[call]
+    return None
+
+
 def _sets_every_group(statement: ast.AST, index: SourceIndex) -> bool:
     """Return whether `statement` sets an item in every iteration of a loop over `param_groups`.
 
@@ -92,13 +114,12 @@ def _sets_every_group(statement: ast.AST, index: SourceIndex) -> bool:
             uses = [
                 index.parents[node] for node in nodes if isinstance(node, ast.Name) and node.id == variable
             ]
-            items = [use for use in uses if isinstance(use, ast.Subscript)]
-            stores = [item for item in items if isinstance(item.ctx, ast.Store)]
-            keys = {"initial_lr", *(get_name(item.slice) for item in stores)}
+            stores = [use for use in uses if _find_assignment(use, index)]
+            keys = {"initial_lr", *(key for use in stores for key in _list_item_keys(use, index))}
             return (
-                len(items) == len(uses)
-                and any(index.parents[item] is statement for item in stores)
-                and all(get_name(item.slice) in keys for item in items)
+                all(isinstance(use, ast.Subscript) or None not in _list_item_keys(use, index) for use in uses)
+                and any(_find_assignment(use, index) is statement for use in stores)
+                and all(keys.issuperset(_list_item_keys(use, index)) for use in uses)
                 and not any(isinstance(node, ast.Break | ast.Continue | ast.Return) for node in nodes)
             )
     return False
@@ -112,14 +133,21 @@ def _list_unselected_keys(model: PipelineModel, variables: GlobalVariables, keys
     lines = {(code.co_name, line) for code in codes for *_, line in code.co_lines()}
     index = variables.get_source_index()
 
-    def is_unselected(key: str) -> bool:
-        results = [
-            _sets_every_group(index.parents[item], index)
-            for node in index.mentions[key]
-            if isinstance(item := index.parents[node], ast.Subscript)
-            and isinstance(item.ctx, ast.Store)
-            and any((function.name, item.lineno) in lines for function in index.iterate_functions(item))
+    def list_results(uses: Iterable[Any]) -> list[bool]:
+        return [
+            _sets_every_group(statement, index)
+            for use in uses
+            if (statement := _find_assignment(use, index))
+            and any((function.name, use.lineno) in lines for function in index.iterate_functions(use))
         ]
+
+    def is_unselected(key: str) -> bool:
+        items = (index.parents[node] for node in index.mentions[key])
+        updates = (use for use in index.mentions["update"] if key in _list_item_keys(use, index))
+        # `update` counts only without an assignment, since it may belong to a dict of metrics.
+        results = list_results(item for item in items if isinstance(item, ast.Subscript)) or list_results(
+            updates
+        )
         return bool(results) and all(results)
 
     return set(filter(is_unselected, keys))
