@@ -69,6 +69,10 @@ def test_stopped_feed_continues_with_merged_files(run_feed, id_columns):
         "202406141200_0{}",
         "20240614_120000_100{}",
         "20240614_1200_10{}",
+        "site_2001034{}",
+        "site_2001031{}",
+        "site_2090_034{}",
+        "cab_100000000{}",
     ],
 )
 def test_device_number_after_a_date_divides_series(tmp_path, run_feed, stem):
@@ -87,6 +91,30 @@ def test_files_that_are_named_by_their_clock_times_are_one_series(tmp_path, row_
         rows = [(format_time(index), "eth0", compute_traffic(index)) for index in indices]
         write_table(tmp_path / format_time(start, 300, "%Y%m%d_%H%M.csv"), "time,interface,traffic", rows)
     assert [len(series.slots) for series in load_series(tmp_path)] == [864]
+
+
+@pytest.mark.parametrize("pattern", ["%Y%m%d_%H%M", "%Y%m%d", "%s"])
+@pytest.mark.parametrize("overlap_count", [0, 100])
+def test_files_that_are_named_by_a_later_export_are_one_series(tmp_path, pattern, overlap_count):
+    row_count = 288
+    for start in range(0, 10 * row_count, row_count):
+        indices = range(max(0, start - overlap_count), start + row_count)
+        rows = [(format_time(index), "eth0", compute_traffic(index)) for index in indices]
+        name = format_time(start + 288 * 2000, 300, f"{pattern}.csv")
+        write_table(tmp_path / name, "time,interface,traffic", rows)
+    assert [len(series.slots) for series in load_series(tmp_path)] == [10 * row_count]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the numbers may be dates of the rows")
+def test_device_number_that_starts_with_the_year_divides_series(tmp_path):
+    for device in range(2):
+        rows = [
+            (format_time(300 * i + 20 * device, 1), "eth0", 20**device * compute_traffic(i))
+            for i in range(288)
+        ]
+        write_table(tmp_path / f"site_2024031{device}.csv", "time,interface,traffic", rows)
+    with pytest.raises(InvalidInputError, match="several files"):
+        load_series(tmp_path)
 
 
 def test_daily_rows_of_numbered_devices_are_not_merged(tmp_path):
@@ -134,7 +162,7 @@ def test_file_id_that_replaces_another_id_is_refused(run_feed):
 def test_merged_rows_without_file_labels_are_not_drawn_again(run_feed, monkeypatch):
     """The read logs of earlier releases have no labels."""
     with monkeypatch.context() as context:
-        context.setattr(series_store, "_compute_file_label", lambda _: 0)
+        context.setattr(series_store, "_compute_file_label", lambda *arguments: 0)
         for _ in range(2):
             run_feed(id_columns=("interface",))
     assert run_feed(id_columns=FILE_IDS) == (3 * 288 // 27, [])

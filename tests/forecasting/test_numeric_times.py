@@ -118,6 +118,25 @@ def test_seconds_since_midnight_are_no_spreadsheet_days(tmp_path, title, step):
     assert describe_series(path) == (100, f"{30_000 + 100 * step:g}")
 
 
+@pytest.mark.parametrize("step", [60.9, 91.3, 365.25])
+@pytest.mark.parametrize("jitter", [0.05, 1.5])
+def test_seconds_with_the_interval_of_months_are_no_spreadsheet_days(tmp_path, step, jitter):
+    cells = 36_000.25 + step * np.arange(100) + np.random.default_rng(0).uniform(0, jitter, 100)
+    (series,) = load_series(write_times(tmp_path, "timestamp", cells.round(3).tolist()))
+    assert (series.slot_count, series.axis.scale) == (100, None)
+
+
+@pytest.mark.parametrize("month_count", [2, 3, 6, 12])
+@pytest.mark.parametrize("day_offset", [0, 14, -1])
+def test_fractional_spreadsheet_days_of_calendar_months_are_dates(tmp_path, month_count, day_offset):
+    months = [month_count * index for index in range(31) if index != 7]
+    *days, next_day = (
+        date(1990 + month // 12, month % 12 + 1, 1) + timedelta(day_offset) for month in months
+    )
+    path = write_times(tmp_path, "timestamp", [(day - date(1899, 12, 30)).days + 0.5 for day in days])
+    assert describe_series(path) == (30, f"{next_day}T12:00:00Z")
+
+
 @pytest.mark.parametrize(
     ("title", "suffix", "zone", "hour"),
     [

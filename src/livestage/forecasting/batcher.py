@@ -62,6 +62,7 @@ class WindowBatcher(Batcher):
         preview = self._dataset.inspect_rows([rows])
         if not is_replay:
             self._dataset.check_date_numbers(preview, rows.source_name)
+            self._dataset.check_tags(rows, self._dataset.store)
 
     def discard_shifted_rows(self, headers: Iterable[Header], source: Source) -> None:
         self._was_trainable |= bool(self._dataset.store.trainable_keys)

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Struct, structs
 
 from livestage.feed.csv_reader.cells import Column, ColumnKind
+from livestage.feed.csv_reader.numbers import are_quantities
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import AUXILIARY_PREFIX, Rows
@@ -40,7 +41,7 @@ from livestage.forecasting.hidden_ids import (
     has_recurring_runs,
 )
 from livestage.forecasting.series import Series
-from livestage.forecasting.series_columns import Role, choose_series_columns
+from livestage.forecasting.series_columns import MEASUREMENT_TAG_NAME, Role, choose_series_columns
 from livestage.forecasting.series_store import (
     SUFFIX_LABEL_COUNT,
     Observations,
@@ -82,6 +83,8 @@ class SeriesDataset:
         """Return the series of `source` that are long enough to train on. All rows decide the roles."""
         parts = list(read_all_rows(source, self._options, self.select_columns, self._notices))
         store = self.inspect_rows(parts)
+        for rows in parts:
+            self.check_tags(rows, store)
         store.record_gaps(map(self._classifier.apply_roles, parts))
         store.check_trainable(str(source.path))
         store.report_unused_data()
@@ -143,6 +146,23 @@ class SeriesDataset:
             self._record_attributes(parts)
         self._classifier.report_roles()
         return preview
+
+    def check_tags(self, rows: Rows, store: SeriesStore) -> None:
+        """Refuse a column that words in a file's first rows have made a tag, if `store` has its values."""
+        for name in filter(MEASUREMENT_TAG_NAME.fullmatch, rows.list_names(Role.TAG)):
+            id_columns = sorted({*self._classifier.apply_roles(rows).list_names(Role.ID, Role.TAG)} - {name})
+            value_columns = rows.list_names(Role.VALUE)
+            if (
+                any(are_quantities([cell]) for cell in set(rows.columns[name]))
+                and store.has_value_column(name, id_columns)
+                and any(store.has_value_column(other, id_columns) for other in value_columns)
+            ):
+                options = " ".join(f"--value-column {item}" for item in (name, *value_columns))
+                raise InvalidInputError(
+                    f"{rows.source_name}: column {name!r} starts with words, as an id does, but is a value "
+                    f"in other files. If the words are gaps, empty those cells or pass {options}. If it is "
+                    "an id, rename it in this file"
+                )
 
     def check_date_numbers(self, preview: SeriesStore, source_name: str) -> None:
         """Raise `InvalidInputError` if the rows of `preview` give a series dates that are refused."""

@@ -42,6 +42,8 @@ _TEXT_TAG_NAME = re.compile(
     r"queue|cpu|core|disk|tags?|field|measurement|variable|kpi|oid|units?"
 )
 """With numbers, these may be measurements."""
+MEASUREMENT_TAG_NAME = re.compile(r"queue|cpu|core|disk|service")
+"""Those that commonly are."""
 _ATTRIBUTE_NAME = re.compile(r"((src|dst|source|destination|switch)_?)?(asn|pci)(_?(id|no|number|index))?")
 _TEXT_ATTRIBUTE_NAME = re.compile(
     r"if_?alias|zone|rack|peer|city|country|band|carrier|channel|antenna|technology|protocol"
@@ -178,8 +180,12 @@ def _recognize_units(header: Header, column: Column) -> Column:
         or _FREQUENCY_NAME.fullmatch(column.name)
     ):
         return column
-    has_units = are_quantities(get_sample_cells(header, column.indices[0]))
-    return replace(column, kind=ColumnKind.NUMBER) if has_units else column
+    cells = get_sample_cells(header, column.indices[0])
+    if MEASUREMENT_TAG_NAME.fullmatch(column.name) and not header.is_legacy:
+        # A word beside percentages is a gap. Other quantities, such as 100M, may be names.
+        numbers = [cell for cell in cells if not _WORDS.fullmatch(cell)]
+        cells = numbers if numbers and all(cell.endswith("%") for cell in numbers) else cells
+    return replace(column, kind=ColumnKind.NUMBER) if are_quantities(cells) else column
 
 
 def _infer_role(header: Header, column: Column, options: CsvOptions) -> Role | None:

@@ -30,6 +30,7 @@ from livestage.forecasting.series import MIN_UNIX_TIME, FloatArray, Series, Time
 from livestage.forecasting.series_columns import Role
 from livestage.forecasting.time_scales import (
     PLAUSIBLE_TIME_RANGE,
+    SECONDS_PER_MONTH,
     TimeTable,
     compute_gap_tolerance,
     count_elapsed_slots,
@@ -48,6 +49,9 @@ CONTEXT_ROW_COUNT = 48
 """New rows are checked together with this many earlier ones of their series."""
 SUFFIX_LABEL_COUNT = 1 << 24
 """A label's quotient by it identifies a file name without timestamps, and the remainder their ends."""
+MAX_NAME_DISTANCE_YEARS = 1.5
+"""From the middle of the year in a file's name to its nearest row. It includes both adjacent years."""
+SECONDS_PER_YEAR = 12 * SECONDS_PER_MONTH
 _NAME_TIMESTAMP = re.compile(r"(?:19|20)\d\d[-_]?\d\d[-_]?\d\d([-_T:\d]*)|1\d{9}")
 _LEADING_CLOCK = re.compile(r"^[-_T]?([01]\d|2[0-3])([-:]?[0-5]\d){1,2}(?=[-_]\d)")
 
@@ -125,7 +129,8 @@ class SeriesStore:
                 table.add_rows(rows.columns[name], times)
             return
         has_dates = rows.columns[time_column].dtype.kind == "M"
-        file_label = _compute_file_label(stem)
+        is_recent = (times >= PLAUSIBLE_TIME_RANGE[0]) & (times < PLAUSIBLE_TIME_RANGE[1])
+        file_label = _compute_file_label(stem, _may_have_timestamp(stem, times[is_recent]))
         names = rows.list_names(Role.VALUE, Role.ATTRIBUTE, Role.TEXT_LABEL, Role.OTHER_LABEL)
         is_value = [rows.roles[name] == Role.VALUE for name in names]
         matrix = np.array([_convert_labels(rows.columns[name]) for name in names])
@@ -146,7 +151,6 @@ class SeriesStore:
         if len(self.file_labels) < 2:
             self.file_labels.add(file_label)
         label_data = array.array("d", [file_label]).tobytes()
-        is_recent = (times >= PLAUSIBLE_TIME_RANGE[0]) & (times < PLAUSIBLE_TIME_RANGE[1])
         has_large_index = bool(((times >= MIN_UNIX_TIME) & ~is_recent).any())
         for group_index, cells in enumerate(groups):
             identifier = self._qualify_id(cells, id_columns, rows) if has_other_ids else cells
@@ -247,6 +251,10 @@ class SeriesStore:
         limit = self._max_observation_count
         if limit is not None and len(observations.values) > 2 * limit:
             del observations.times[:-limit], observations.values[:-limit], observations.file_labels[:-limit]
+
+    def has_value_column(self, name: str, id_columns: list[str]) -> bool:
+        items = (group[name] for group in self.groups.values() if name in group)
+        return any(item.role == Role.VALUE and item.id_columns == id_columns for item in items)
 
     def list_columns(self, preview: "SeriesStore", identifiers: list[SeriesKey]) -> dict[str, Observations]:
         """Return one series of each column that the ids have."""
@@ -415,6 +423,7 @@ def split_observations(
     """Divide the series whose keys have no file stem by the file of each observation."""
     labels_by_stem = {stem: _compute_file_label(stem) for stem in map(get_stem, file_names)}
     stems = {label: stem for stem, label in labels_by_stem.items()}
+    stems |= {_compute_file_label(stem, has_timestamp=False): stem for stem in labels_by_stem}
     stem_counts, rows_per_file = Counter(label // SUFFIX_LABEL_COUNT for label in labels_by_stem.values()), []
     parts: dict[SeriesKey, list[tuple[StoredObservations, bytes, bytes, bytes]]] = {}
     for item in stored:
@@ -456,9 +465,20 @@ def _decode_file_labels(stored: StoredObservations) -> FloatArray:
     return np.frombuffer(data, np.float32).astype(np.float64) * SUFFIX_LABEL_COUNT
 
 
-def _compute_file_label(stem: str) -> int:
+def _may_have_timestamp(stem: str, times: FloatArray) -> bool:
+    """A number such as 20010345 is no timestamp of a file whose `times` are years away from it."""
+    matches = list(_NAME_TIMESTAMP.finditer(stem))
+    years = [1970 + int(m[0]) / SECONDS_PER_YEAR if m[1] is None else int(m[0][:4]) + 0.5 for m in matches]
+    return not (years and len(times)) or any(
+        np.abs(1970 + times / SECONDS_PER_YEAR - year).min() < MAX_NAME_DISTANCE_YEARS for year in years
+    )
+
+
+def _compute_file_label(stem: str, has_timestamp: bool = True) -> int:
     """The digits after a date are a clock time or a device's number, as in `20240614_1001`."""
     suffix = "".join(_LEADING_CLOCK.sub("", digits) for digits in _NAME_TIMESTAMP.findall(stem))
+    if not has_timestamp:
+        suffix += "".join(match[0].removesuffix(match[1] or "") for match in _NAME_TIMESTAMP.finditer(stem))
     device = 1 + zlib.crc32(_NAME_TIMESTAMP.sub("", stem).encode()) % 2**23
     return device * SUFFIX_LABEL_COUNT + zlib.crc32(suffix.encode()) % SUFFIX_LABEL_COUNT
 

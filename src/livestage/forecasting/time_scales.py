@@ -122,7 +122,13 @@ def _are_fractional_days(time_column: str, times: FloatArray) -> bool:
     steps = np.diff(np.unique(times))
     if not len(steps) or np.median(steps) <= MAX_SPREADSHEET_STEP_DAYS:
         return True
-    return _count_months((times - SPREADSHEET_DAY_OF_1970) * SECONDS_PER_DAY) is not None
+    unix_times = (np.unique(times) - SPREADSHEET_DAY_OF_1970) * SECONDS_PER_DAY
+    if (result := _count_months(unix_times)) is None or (convert_time := result[1].convert_time) is None:
+        return False
+    month_steps = np.diff(months := result[0])
+    calendar_steps = np.diff([convert_time(month) for month in months]) / SECONDS_PER_DAY
+    constant_steps = month_steps * steps.sum() / month_steps.sum()
+    return bool(np.square(steps - calendar_steps).sum() < np.square(steps - constant_steps).sum())
 
 
 def compute_gap_tolerance(
