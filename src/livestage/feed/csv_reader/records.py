@@ -254,17 +254,20 @@ class RecordReader:
     def _match_header(self, line_count: int, sample_count: int) -> Header | None:
         header_line = self._options.header_line
         first_index = (header_line or 1) - 1
-        headers = []
+        headers, should_skip_repeats = [], not (header_line or self._legacy_row_count)
         for delimiter in DELIMITERS:
             reader = csv.reader(
                 self._lines[first_index:line_count], delimiter=delimiter, skipinitialspace=True
             )
-            records, line_number, comment_line_number = [], first_index + 1, 0
+            records: list[Record] = []
+            line_number, comment_line_number = first_index + 1, 0
             try:
                 for cells in reader:
                     record = Record(line_number, [cell.strip() for cell in cells])
                     if line_number == header_line or not (
-                        _is_filler(record.cells) or is_row_count(record.cells)
+                        _is_filler(record.cells)
+                        or is_row_count(record.cells)
+                        or (should_skip_repeats and _is_repeated_header(record.cells, records))
                     ):
                         records.append(record)
                         self._first_line_numbers[delimiter, line_number] = comment_line_number or line_number
@@ -433,12 +436,30 @@ def _are_separate_rows(lines: Sequence[Sequence[str]], header: Header) -> bool:
 def _choose_header_cells(preamble: Sequence[Record], sample: Sequence[Record]) -> list[str] | None:
     """Return the column names of `sample`: the last preamble record, or the one above a row of units."""
     *_, last = candidates = [record.cells for record in preamble[-2:]]
-    is_units_row = not any(map(_is_data, last)) and (
-        len(set(last)) < len(last) or not all(cell[:1].isalpha() for cell in last)
-    )
-    if len(candidates) == 2 and is_units_row and _is_header_of(candidates[0], sample):
+    if len(candidates) == 2 and _is_units_row(last) and _is_header_of(candidates[0], sample):
         return candidates[0]
     return last if _is_header_of(last, sample) else None
+
+
+def _is_units_row(cells: Sequence[str]) -> bool:
+    return not any(map(_is_data, cells)) and (
+        len(set(cells)) < len(cells) or not all(cell[:1].isalpha() for cell in cells)
+    )
+
+
+def _is_repeated_header(cells: list[str], records: Sequence[Record]) -> bool:
+    """Whether `cells` repeat one of `records`, below which only its rows follow, too few for a sample."""
+    for index in range(max(0, len(records) - SAMPLE_RECORD_COUNT - 1), len(records) - 1):
+        titles, rows = records[index].cells, records[index + 1 :]
+        if all(len(item.cells) == len(cells) for item in records[index:]) and all(
+            normalize_name(title) == normalize_name(cell) for title, cell in zip(titles, cells, strict=True)
+        ):
+            rows = rows[1:] if len(rows) > 1 and _is_units_row(rows[0].cells) else rows
+            has_summary = any(SUMMARY_LABEL.fullmatch(next(filter(None, row.cells))) for row in rows)
+            has_other_data = any(map(_is_data, set(cells) - set(titles)))
+            if _is_header_of(titles, rows) and not (has_summary or has_other_data):
+                return True
+    return False
 
 
 def _is_row_without_numbers(cells: Sequence[str], sample: Sequence[Record]) -> bool:
