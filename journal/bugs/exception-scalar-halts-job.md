@@ -8,4 +8,4 @@
 - **Open:** any other object that cannot cross a stage boundary is still a placeholder, and a handler that uses it halts the job.
 - **Rejected without a trial:** recording no exception that has a placeholder. A later stage would then [skip the handler](local-exception-skips-handler.md), with no error.
 - **Tests:** `test_handler_reads_a_numpy_scalar_of_its_exception`. `test_handler_reads_another_object_of_its_exception` is expected to fail.
-- **Cost:** a step with such an exception that an unreleased commit logged does not replay. Holders disagree if the scalar comes from a clock, as they do for a `float`.
+- **Cost:** a step with such an exception that an unreleased commit logged does not replay, so a restart that needs it ends in `stage_lost`. That holds for the commits since 0fe1b72, and for no release. Holders disagree if the scalar comes from a clock, as they do for a `float`.

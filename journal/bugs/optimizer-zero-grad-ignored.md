@@ -8,5 +8,7 @@
 - **Not tried:** keeping the gradients. They would become part of the state, which changes the images and the sums of shards.
 - **Open:** accumulation for some parameters, or only in later steps. A wrapper that alternates between two optimizers also keeps some gradients, and is right,
   so refusing every kept gradient would refuse it. A running job is not tested.
+- **Regression, kept:** the independent test of the fix had two correct wrappers refused: one clears only its master weights' gradients, and one alternates between optimizers of
+  different branches. The error names the remedy, and the old bug was silent: `test_zero_grad_of_master_weights_is_accepted`, expected to fail.
 - **Tests:** `tests/compute/test_gradient_accumulation.py`. `PartlyAccumulating` is expected to fail.
 - **Cost:** none for PyTorch's `zero_grad`. An `update` of such a job is refused until its optimizer is changed.

@@ -104,6 +104,22 @@ class Alternating(Wrapper):
         self.optimizers[self.index].zero_grad()
 
 
+class MasterWeights:
+    """Its `zero_grad` leaves the module's gradients to the training loop."""
+
+    def __init__(self, parameters, lr):
+        self.pairs, self.rate = [(item, item.detach().double()) for item in parameters], lr
+
+    @torch.no_grad()
+    def step(self):
+        for parameter, master in self.pairs:
+            parameter.copy_(master.sub_(self.rate * parameter.grad))
+
+    def zero_grad(self):
+        for _, master in self.pairs:
+            master.grad = None
+
+
 class Model(Sequence):
     source_modules = (__name__, *Sequence.source_modules)
 
@@ -131,6 +147,11 @@ class Model(Sequence):
 def test_zero_grad_that_keeps_gradients_is_refused(name):
     with pytest.raises(InvalidInputError, match=f"{name}.zero_grad keeps the gradients"):
         build_manifest(create_job(Model, optimizer_name=name))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it keeps every gradient of the module")
+def test_zero_grad_of_master_weights_is_accepted():
+    build_manifest(create_job(Model, optimizer_name="MasterWeights"))
 
 
 @pytest.mark.parametrize("name", ["Zeroing", "Stub", "Raising", "ClearingInStep", "Wrapper", "Alternating"])

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.manifest import build_manifest
+from livestage.compute.model import ModuleModel
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import Dense
 from tests.known_bugs.split_models import Sequence
@@ -79,6 +80,24 @@ def test_global_clip_of_a_random_update_is_refused(noise):
 @pytest.mark.parametrize("noise", ["torch", "flat", "choice", "threshold"])
 def test_random_update_of_each_layer_is_accepted(noise, clip):
     build_manifest(create_job(Model, noise=noise, clip=clip))
+
+
+class TiedModel(ModuleModel, Model):
+    source_modules = Model.source_modules
+
+    def build_module(self):
+        module = self.build_unsplit()
+        module[1].linear.weight = module[0].linear.weight
+        return module
+
+
+def test_global_clip_is_refused_if_the_first_parameter_is_tied():
+    def create_tied_job(clip):
+        return replace(create_job(TiedModel, noise="torch", clip=clip), split_points=("1",))
+
+    build_manifest(create_tied_job("assert"))
+    with pytest.raises(InvalidInputError, match="combines the parameters of several stages"):
+        build_manifest(create_tied_job("global"))
 
 
 def test_global_clip_above_max_gradient_norm_is_accepted():

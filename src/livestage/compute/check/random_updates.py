@@ -18,7 +18,7 @@ LARGE_LEARNING_RATE = 1e-2
 
 class _Update(NamedTuple):
     digests: dict[str, bytes]
-    """Of the parameters that share no stage with the selected one."""
+    """Of the parameters that share no stage with that of the enlarged gradient."""
     generator_states: bytes
 
 
@@ -48,15 +48,20 @@ def _compute_update(
     max_gradient_norm: float,
     is_enlarged: bool,
 ) -> _Update:
-    """`is_enlarged` changes only the first nonzero float32 gradient, whose parameter is the selected one."""
+    """`is_enlarged` changes only the first nonzero float32 gradient of a parameter of exactly one stage."""
     gc.collect()  # An optimizer's hook can keep the previous model in a reference cycle.
     try:
         model.create_optimizer()
         model.compute_gradients(loss := model.compute_loss(batch))
         parameters = dict(model.module.named_parameters(remove_duplicate=False))
+        stages = [{parameters[name] for name in names if name in parameters} for names in stage_names]
         gradients = {item: item.grad for item in parameters.values() if item.grad is not None}
         norms = {item: compute_norm(gradient.to_dense()) for item, gradient in gradients.items()}
-        candidates = (item for item, norm in norms.items() if norm > 1e-12 and item.dtype is torch.float32)
+        candidates = (
+            item
+            for item, norm in norms.items()
+            if norm > 1e-12 and item.dtype is torch.float32 and sum(item in stage for stage in stages) == 1
+        )
         if (selected := next(candidates, None)) is None:
             raise UnsplitModelError("no gradient")
         if is_enlarged:
@@ -68,7 +73,6 @@ def _compute_update(
         model.apply_update(loss.item())
     finally:
         model.global_variables.discard_changes()
-    stages = [{parameters[name] for name in names if name in parameters} for names in stage_names]
     others = set().union(*stages).difference(*(stage for stage in stages if selected in stage))
     digests = {
         name: compute_digest(read_tensor_bytes(item)) for name, item in parameters.items() if item in others

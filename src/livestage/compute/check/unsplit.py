@@ -196,8 +196,8 @@ class UnsplitModel:
             if all(map(_has_nonzero_gradient, self._stepped_parameters)):
                 raise InvalidInputError(
                     f"{type(self._optimizer).__name__}.zero_grad keeps the gradients for a later step, but a "
-                    "stage discards them after every step; sum them in the optimizer's state and clear them, "
-                    "or submit larger batches"
+                    "stage discards them after every step; make it clear the module's gradients, and keep "
+                    "any sum of them in the optimizer's state"
                 )
 
     def compute_loss(self, batch: bytes) -> torch.Tensor:
