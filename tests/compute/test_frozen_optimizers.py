@@ -1,6 +1,7 @@
-"""An optimizer that counts its steps, in a stage that an update unfreezes."""
+"""The state of an optimizer whose layers an update freezes or unfreezes."""
 
 import pytest
+import safetensors.torch
 import torch
 
 from livestage.compute.model import split_sequential
@@ -41,3 +42,27 @@ def test_optimizer_of_an_unfrozen_stage_has_counted_every_step(is_frozen):
     pipeline.run_step(FIRST_BATCHES[0])
     counts = [item.built.state.optimizer.groups[0]["step_count"] for item in pipeline.executors]
     assert counts == [len(FIRST_BATCHES) + 1] * 2
+
+
+class AdamModel(Model):
+    def create_optimizer(self, module):
+        return torch.optim.AdamW(module.parameters())
+
+
+_LOST_MOMENTS = pytest.mark.xfail(strict=True, raises=KeyError, reason="the image omits them")
+
+
+@pytest.mark.parametrize("stage_count", [2, pytest.param(1, marks=_LOST_MOMENTS)])
+def test_frozen_layer_keeps_its_adam_moments(tmp_path, stage_count):
+    def read_moments():
+        tensors = safetensors.torch.load(pipeline.export(tmp_path / "state", full_state=True).read_bytes())
+        return tensors["livestage/optimizer/exp_avg/0.linear.weight"]
+
+    pipeline = LocalPipeline(create_configured_job(AdamModel, stage_count, False, is_frozen=False))
+    run_steps(FIRST_BATCHES, pipeline)
+    expected = read_moments()
+    update_pipeline(pipeline, 1, is_frozen=True)
+    pipeline.run_step(FIRST_BATCHES[0])
+    update_pipeline(pipeline, 2, is_frozen=False)
+    pipeline.run_step(FIRST_BATCHES[0], is_skipped=True)
+    assert expected.any() and torch.equal(read_moments(), expected)
