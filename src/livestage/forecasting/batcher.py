@@ -61,6 +61,7 @@ class WindowBatcher(Batcher):
     def inspect_rows(self, rows: Rows, is_replay: bool = False) -> None:
         preview = self._dataset.inspect_rows([rows])
         if not is_replay:
+            preview.check_time_notations()
             self._dataset.check_date_numbers(preview, rows.source_name)
             self._dataset.check_tags(rows, self._dataset.store)
 

@@ -83,6 +83,7 @@ class SeriesDataset:
         """Return the series of `source` that are long enough to train on. All rows decide the roles."""
         parts = list(read_all_rows(source, self._options, self.select_columns, self._notices))
         store = self.inspect_rows(parts)
+        store.check_time_notations()
         for rows in parts:
             self.check_tags(rows, store)
         store.record_gaps(map(self._classifier.apply_roles, parts))

@@ -115,6 +115,9 @@ def choose_series_columns(
                 )
             )
             has_values = True
+            if not options.id_columns and _may_be_empty_tag(header, column):
+                name = AUXILIARY_PREFIX + column.name
+                selected.append(Column(name, ColumnKind.TEXT, column.indices, Role.TEXT_LABEL))
         elif role in (Role.ID, Role.TAG, Role.ATTRIBUTE, Role.CALENDAR, Role.UNUSED):
             selected.append(Column(column.name, ColumnKind.TEXT, column.indices, role))
         else:
@@ -171,6 +174,12 @@ def choose_time_column(columns: list[Column], candidates: list[Column], options:
         names = [column.name for column in candidates or columns]
         raise InvalidInputError(f"found {problem} in {names}; pass --time-column")
     return candidates[0]
+
+
+def _may_be_empty_tag(header: Header, column: Column) -> bool:
+    """A column whose first cells are empty counts as numeric, although it may have the names of series."""
+    is_tag_name = _TEXT_TAG_NAME.fullmatch(column.name) and not MEASUREMENT_TAG_NAME.fullmatch(column.name)
+    return bool(is_tag_name) and not get_sample_cells(header, column.indices[0])
 
 
 def _recognize_units(header: Header, column: Column) -> Column:

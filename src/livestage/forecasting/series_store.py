@@ -31,6 +31,7 @@ from livestage.forecasting.series_columns import Role
 from livestage.forecasting.time_scales import (
     PLAUSIBLE_TIME_RANGE,
     SECONDS_PER_MONTH,
+    SPREADSHEET_DAY_RANGE,
     TimeTable,
     compute_gap_tolerance,
     count_elapsed_slots,
@@ -118,6 +119,8 @@ class SeriesStore:
         self._value_columns: set[str] = set()
         self._time_tables: dict[str, TimeTable] = {}
         self._id_kinds: set[tuple[str, ...]] = set()
+        self._mixed_series: tuple[str, SeriesKey] | None = None
+        """The file and the key of a series that has both spreadsheet days and dates."""
 
     def add_rows(self, rows: Rows) -> None:
         (time_column,) = rows.list_names(Role.TIME)
@@ -162,10 +165,22 @@ class SeriesStore:
                     item = group.get(name) or self._add_series(key, rows.roles[name], id_columns, time_column)
                     if (unit := rows.units.get(name, item.unit)) != item.unit:
                         _set_unit(key, item, unit or "", rows.source_name)
+                    earlier = item if item.times else base_group.get(name, item)
+                    if earlier.times and earlier.has_dates != has_dates:
+                        numeric_times = (
+                            np.array(earlier.times) if has_dates else np.frombuffer(time_data[start:stop])
+                        )
+                        if (
+                            SPREADSHEET_DAY_RANGE[0]
+                            < numeric_times.min()
+                            <= numeric_times.max()
+                            < SPREADSHEET_DAY_RANGE[1]
+                        ):
+                            self._mixed_series = self._mixed_series or (rows.source_name, key)
                     item.has_dates = has_dates
                     item.file_labels.frombytes(label_data * ((stop - start) // item.times.itemsize))
                     new_times = time_data[start:stop]
-                    stored = item.times or base_group.get(name, item).times
+                    stored = earlier.times
                     if not has_dates and (
                         has_large_index or (stored and stored[-1] >= PLAUSIBLE_TIME_RANGE[1])
                     ):
@@ -341,6 +356,15 @@ class SeriesStore:
                 series = replace(series, axis=series.axis._replace(trailing_slot_count=slot_count))
             observations.series = series
         return observations.series
+
+    def check_time_notations(self) -> None:
+        """A series' times get one scale, so spreadsheet days beside dates would count as seconds."""
+        if self._mixed_series:
+            source_name, key = self._mixed_series
+            raise InvalidInputError(
+                f"{source_name}: series {'/'.join(key)} has dates in one file, and numbers such as the "
+                "spreadsheet day 45457.5 in another. Write this file's times as those of the earlier files"
+            )
 
     def check_trainable(self, source_name: str) -> None:
         lengths = self._get_series_lengths()
