@@ -685,6 +685,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An upgraded feed averaged new rows with rows that had shifted times](bugs/upgraded-feed-mixes-shifted-times.md)
 - [One file with `DDMMYY` dates stopped a directory's feed permanently](bugs/refused-dates-stop-feed.md)
 - [Quarterly spreadsheet days were read as an index](bugs/quarterly-spreadsheet-days.md)
+- [Spreadsheet days beside dates counted as seconds](bugs/spreadsheet-days-beside-dates.md)
+- [An id column whose first cells are empty was ignored](bugs/empty-first-ids-merge-series.md)
+- [A row of distinct units replaces the header (open)](bugs/units-row-replaces-header.md)
+- [A header without three complete rows is not found (open)](bugs/header-without-complete-rows.md)
 - [A repeated header hid the rows above it](bugs/repeated-header-hides-rows.md)
 - [Seconds with an interval of 61 s were read as months](bugs/seconds-read-as-months.md)
 - [A word in a file's first rows made `cpu` an id](bugs/word-makes-value-column-an-id.md)
