@@ -29,6 +29,8 @@ EXPECTED_ERRORS = {
     "release": {"WaitTimeoutError"},
 }
 """Besides `UnavailableError`."""
+MAX_SURVIVED_STALL_S = 30.0
+"""An export survives a crash (P3), so it may fail only during a longer stall than a crash causes (P4)."""
 
 
 class RunningMaximum:
@@ -117,6 +119,11 @@ def check_snapshots(history: History, evidence: Evidence) -> Violations:
     for export in history.list_successes("export"):
         if export.request["file"] not in evidence.snapshot_differences:
             yield f"{export.request['file']} has step {export.result}, which is not committed"
+    for export in history.list_operations("export"):
+        if export.error not in (None, "UnavailableError"):
+            window = ProgressWindow("export", MAX_SURVIVED_STALL_S, export.start_time, export.end_time)
+            if compute_longest_stall(history, window) <= window.max_stall_s:
+                yield f"{export} failed without an outage"
     for name, differences in evidence.snapshot_differences.items():
         if differences:
             yield f"{name} differs from the replay: {differences[:4]}"

@@ -31,6 +31,11 @@ def _append_call(history: History, kind: str, result: object, **request: object)
     history.operations.append(Operation(kind, request, end_time + 1, end_time + 2, result))
 
 
+def _append_failed_export(history: History, _: Evidence) -> None:
+    _append_call(history, "export", None, file="x")
+    history.operations[-1].error = "LivestageError"
+
+
 def _get_last_submission(history: History) -> Operation:
     return max(history.list_successes("submit"), key=lambda submission: submission.result)
 
@@ -201,6 +206,7 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("forked batches", "a lost batch", lambda h, e: _append_call(h, "forked_submit", 1, digest="00")),
     ("faulty batches", "a hang reported for another stage", _hide_hung_batch),
     ("P3 snapshots", "a wrong tensor", lambda h, e: e.snapshot_differences.update(file=["weight"])),
+    ("P3 snapshots", "a failed export", _append_failed_export),
     ("P3 snapshots", "an uncommitted step", lambda h, e: _append_call(h, "export", 10**9, file="x")),
     ("P4 stalls", "a stall just over the limit", _insert_stall),
     ("P5 halts", "an unreported loss", lambda h, e: h.stage_losses.append(StageLoss(0, 0.0, 1.0))),

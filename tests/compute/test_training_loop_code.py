@@ -21,6 +21,15 @@ from tests.known_bugs.split_models import Sequence
 from tests.known_bugs.test_split_models import BATCHES, UNEVEN_BATCHES, create_job
 
 
+def replay_batches(pipeline, batches):
+    """Return a new pipeline of the same job that has replayed `batches`."""
+    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
+        executor.is_replaying = True
+    for batch in batches:
+        replaying.run_step(batch)
+    return replaying
+
+
 class Base(Sequence):
     def __init__(self, kind="", rate=0.1):
         super().__init__()
@@ -263,19 +272,13 @@ def test_number_that_get_inputs_stores_for_the_loss_halts_but_replays(shard_coun
     pipeline.run_step(BATCHES[0])
     with pytest.raises(InvalidInputError, match=r"stage 0 changes model\.scale and stage 1 reads it"):
         pipeline.run_step(BATCHES[1])
-    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
-        executor.is_replaying = True
-    replaying.run_step(BATCHES[1])
+    replay_batches(pipeline, BATCHES[1:2])
 
 
 @pytest.mark.parametrize("kind", ["disabled", "unread"])
 def test_number_that_is_unchanged_or_unread_trains(tmp_path, kind):
     assert_equals_unsplit(pipeline := start_pipeline(create_job(InputScale, kind=kind)), BATCHES, tmp_path)
-    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
-        executor.is_replaying = True
-    for batch in BATCHES:
-        replaying.run_step(batch)
-    assert replaying.results == pipeline.results
+    assert replay_batches(pipeline, BATCHES).results == pipeline.results
 
 
 class LossFeedback(Base):
@@ -304,24 +307,17 @@ class LossFeedback(Base):
 @pytest.mark.parametrize(("kind", "shard_count"), [("assigned", 1), ("assigned", 2), ("counted", 1)])
 def test_number_that_the_loss_stores_for_get_inputs_halts_but_replays(kind, shard_count):
     pipeline = start_pipeline(create_job(LossFeedback, shard_count, shard_count, kind=kind))
-    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
-        executor.is_replaying = True
     for batch in BATCHES[:2]:
         pipeline.run_step(batch)
     with pytest.raises(InvalidInputError, match=r"stage 1 changes model\.\w+ and stage 0 reads it"):
         pipeline.run_step(BATCHES[0])
-    for batch in BATCHES:
-        replaying.run_step(batch)
+    replay_batches(pipeline, BATCHES)
 
 
 @pytest.mark.parametrize("kind", ["unread", "below_limit"])
 def test_number_of_the_loss_that_changes_no_input_trains(tmp_path, kind):
     assert_equals_unsplit(pipeline := start_pipeline(create_job(LossFeedback, kind=kind)), BATCHES, tmp_path)
-    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
-        executor.is_replaying = True
-    for batch in BATCHES:
-        replaying.run_step(batch)
-    assert replaying.results == pipeline.results
+    assert replay_batches(pipeline, BATCHES).results == pipeline.results
 
 
 class AnnealedInput(Base):
@@ -674,19 +670,13 @@ def test_rate_that_the_loss_sets_halts_but_replays(kind):
     pipeline.run_step(BATCHES[0])
     with pytest.raises(InvalidInputError, match="compute_loss changes 'lr'"):
         pipeline.run_step(BATCHES[1])
-    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
-        executor.is_replaying = True
-    replaying.run_step(BATCHES[1])
+    replay_batches(pipeline, BATCHES[1:2])
 
 
 @pytest.mark.parametrize("kind", ["frozen", "named_head", "named_last"])
 def test_rate_that_the_loss_sets_trains(tmp_path, kind):
     assert_equals_unsplit(pipeline := start_pipeline(create_job(RateFromLoss, kind=kind)), BATCHES, tmp_path)
-    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
-        executor.is_replaying = True
-    for batch in BATCHES:
-        replaying.run_step(batch)
-    assert replaying.results == pipeline.results
+    assert replay_batches(pipeline, BATCHES).results == pipeline.results
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last stage lacks the other stages' groups")

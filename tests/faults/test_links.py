@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.worker_disk import get_record_path
 from livestage.testbed.checking.checker import PLANNED_STALL_LIMIT_S
 from livestage.transfer.pins import PIN_LEASE_S
@@ -30,8 +31,12 @@ def test_slow_and_flapping_holders_cause_no_stall_and_no_repeated_copy(tmp_path)
         owner = run.get_holders(1)[0]
         with run.require_no_stall():
             for duration_s, direction in [(0.5, "both"), (2, "in"), (4, "both"), (2, "out"), (4, "in")] * 2:
+                roles = [event["role"] for event in run.read_events(owner, "role_changed")]
                 run.inject_event("drop_packets", [owner], duration_s=duration_s, direction=direction)
                 time.sleep(1)
+                if duration_s > TIMEOUTS.demotion_s and roles[-1:] != ["learner"]:
+                    count = roles.count("learner")
+                    run.wait_until(lambda count=count: count_demotions() > count, "the holder's demotion")
             # On a loaded host, the next drop can precede a promotion, and then causes no demotion.
             for _ in range(3 - count_demotions()):
                 run.wait_until(lambda: owner in run.get_holders(1), "the promotion", PLANNED_STALL_LIMIT_S)
