@@ -685,6 +685,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An upgraded feed averaged new rows with rows that had shifted times](bugs/upgraded-feed-mixes-shifted-times.md)
 - [One file with `DDMMYY` dates stopped a directory's feed permanently](bugs/refused-dates-stop-feed.md)
 - [Quarterly spreadsheet days were read as an index](bugs/quarterly-spreadsheet-days.md)
+- [A file that was read as a time table was not named](bugs/time-table-is-not-named.md)
+- [`validate` failed on the rows after the last full batch](bugs/validate-fails-on-partial-batch.md)
 - [Spreadsheet days beside dates counted as seconds](bugs/spreadsheet-days-beside-dates.md)
 - [An id column whose first cells are empty was ignored](bugs/empty-first-ids-merge-series.md)
 - [A row of distinct units replaces the header (open)](bugs/units-row-replaces-header.md)

@@ -3,6 +3,7 @@
 import pytest
 
 from livestage.feed import sources
+from livestage.feed.notices import Notices
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.series_store import SeriesStore
 from livestage.protocol.errors import InvalidInputError
@@ -118,3 +119,13 @@ def test_one_series_whose_id_column_starts_with_empty_cells_is_read(tmp_path, na
 )
 def test_header_without_complete_rows_is_found(text, expected):
     assert read_first_cells(text) == expected
+
+
+def test_time_table_is_named(tmp_path):
+    write_part(tmp_path, 0, "dates")
+    write_table(tmp_path / "ping.csv", "timestamp,time_ms", [(format_time(i), 20 + i % 3) for i in range(60)])
+    notices = []
+    load_series(tmp_path, notices=Notices(notices.append))
+    assert any(
+        item.startswith("ping.csv: the file is a time table for the index 'time_ms'") for item in notices
+    )

@@ -213,7 +213,7 @@ class RowBatcher(Batcher):
     def build_validation_batches(
         self, source: Source, train_fraction: float, max_count: int | None
     ) -> list[bytes]:
-        """The last batch can have fewer rows."""
+        """The last batch can have fewer rows, if the model's `build_batch` accepts them."""
         parts = list(read_all_rows(source, self.options, self.select_columns, self.notices))
         skipped_count = int(train_fraction * sum(map(len, parts)))
         batches: list[bytes] = []
@@ -226,7 +226,15 @@ class RowBatcher(Batcher):
                     batches.append(self.build_batch())
         if not self.row_count:
             raise InvalidInputError(f"{source.path} has no data rows")
-        return [*batches, self.build_batch()] if self.waiting_row_count else batches
+        try:
+            return [*batches, self.build_batch()] if self.waiting_row_count else batches
+        except InvalidInputError as error:
+            if not batches:
+                raise
+            self.notices.report_once(
+                f"the last {self.waiting_row_count} rows fill no batch, and are not validated: {error}"
+            )
+            return batches
 
     def _unify_columns(self, columns: list[Column], kinds: dict[str, ColumnKind]) -> list[Column]:
         """One batch can span files, so all files must agree with the first, which fills `kinds`."""

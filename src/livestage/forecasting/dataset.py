@@ -74,6 +74,12 @@ class SeriesDataset:
 
     def select_columns(self, source_name: str, header: Header) -> list[Column]:
         columns, unused_names = self._choose_columns(header)
+        for column in (column for column in columns if column.role == Role.TIME_INDEX):
+            message = (
+                f"the file is a time table for the index {column.name!r}, and has no series. If that column "
+                "has measurements, rename it"
+            )
+            self._notices.report_once(f"{source_name}: {message}")
         if unused_names:
             message = f"these columns are neither the time, an id nor a value: {', '.join(unused_names)}"
             self._notices.report_once(f"{source_name}: {message}", message)
