@@ -287,3 +287,45 @@ def test_unfrozen_stage_joins_the_schedule_of_the_others(tmp_path, history):
     pipeline.run_step(FIRST_BATCHES[0])
     rates = [executor.built.state.optimizer.groups[0]["lr"] for executor in pipeline.executors]
     assert rates == pytest.approx([0.1 * 0.9 ** (len(FIRST_BATCHES) + len(LATER_BATCHES) + 1)] * 2)
+
+
+class PlateauBackbone(FrozenBackbone):
+    def create_optimizer(self, module):
+        trained = [item for item in module.parameters() if item.requires_grad]
+        return getattr(torch.optim, self.options["optimizer_class"])(trained, lr=0.1)
+
+    def create_scheduler(self, optimizer):
+        """Every second step halves the rate."""
+        return lr_scheduler.ReduceLROnPlateau(
+            optimizer, factor=0.5, patience=1, threshold=1e9, threshold_mode="abs"
+        )
+
+
+@pytest.mark.parametrize("optimizer_class", ["SGD", "AdamW"])
+@pytest.mark.parametrize(
+    "history",
+    [
+        *("update", "successor", "frozen_successor", "resplit"),
+        pytest.param(
+            "upgrade",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the image has no scheduler"),
+        ),
+    ],
+)
+def test_unfrozen_stage_has_the_reductions_of_a_plateau(tmp_path, history, optimizer_class):
+    stage_count, options = 1 if history == "resplit" else 2, {"optimizer_class": optimizer_class}
+    job = create_configured_job(PlateauBackbone, stage_count, history == "upgrade", is_frozen=True, **options)
+    run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))
+    if history == "upgrade":
+        update_pipeline(pipeline, 1, LegacyRevision(0, {}))
+    if history in ("frozen_successor", "resplit"):
+        pipeline = start_successor(tmp_path, pipeline, model=PlateauBackbone)
+    run_steps(LATER_BATCHES, pipeline)
+    if history == "successor":
+        pipeline = start_successor(tmp_path, pipeline, model=PlateauBackbone, is_frozen=False)
+    else:
+        update_pipeline(pipeline, 2, is_frozen=False)
+    for index, batch in enumerate(FIRST_BATCHES, len(FIRST_BATCHES) + len(LATER_BATCHES)):
+        pipeline.run_step(batch)
+        rates = [executor.built.state.optimizer.groups[0]["lr"] for executor in pipeline.executors]
+        assert rates == pytest.approx([0.1 * 0.5 ** (index // 2)] * 2)

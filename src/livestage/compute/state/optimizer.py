@@ -94,12 +94,16 @@ class StageOptimizer:
         self.optimizer, self.scheduler = optimizer, model.create_scheduler(optimizer)
 
     def _set_empty_optimizer(self, model: PipelineModel, module: nn.Module) -> None:
-        """Create an optimizer without parameters, and keep it if a hook can change `module` or `model`."""
+        """Create an optimizer without parameters, and keep it if a hook can change `module` or `model`.
+
+        A frozen stage also keeps it for `ReduceLROnPlateau`, whose state an update could not recompute.
+        """
         creation = OptimizerCreation(model, module, None)
         try:
             with allow_empty_optimizers():
                 self._set_optimizer(model, optimizer := creation.create_optimizer(False))
-            if creation.has_hook_on_stage(optimizer):
+            has_plateau = bool(self._names) and isinstance(self.scheduler, ReduceLROnPlateau)
+            if has_plateau or creation.has_hook_on_stage(optimizer):
                 return
         except MemoryError:
             raise
