@@ -134,6 +134,17 @@ def test_verify_reads_a_base_snapshot_whose_step_the_coordinator_cannot_read(tmp
         source.get_base_snapshot(tmp_path)
 
 
+@pytest.mark.parametrize("is_intact", [True, False])
+def test_copy_from_step_1_has_the_base_snapshot_if_it_is_intact(tmp_path, create_client, is_intact):
+    client, directory = create_client(0), tmp_path / "copy"
+    if not is_intact:
+        client.base_snapshot.write_bytes(bytes(16))
+    assert log_transfer.copy_log(client, directory, None) == STEP_COUNT
+    assert LogReader.open_directory(directory).has_base_snapshot == is_intact
+    (result,) = verify_sources([DirectoryLog(directory, lambda *_: None)], lambda *_: None)
+    assert (result.first_step, result.last_step, result.problem) == (1, STEP_COUNT, None)
+
+
 def test_failed_copy_leaves_an_empty_directory_empty(tmp_path, create_client):
     (directory := tmp_path / "copy").mkdir()
     with pytest.raises(UnavailableError, match="log_retention_steps"):

@@ -119,7 +119,7 @@ def _write_copy(
         checksum: bytes | None = None
         writer.discard_prefix(info.first_step)
         append_entries(client, writer, head, on_progress)  # First, since a trim deletes the oldest steps.
-        if info.first_step > 1:
+        if info.first_step > 1 or info.base_step is not None:
 
             def download_base(coordinator: str | None) -> None:
                 base_step = download_base_snapshot(client, directory / BASE_SNAPSHOT_FILE, coordinator)
@@ -129,9 +129,14 @@ def _write_copy(
                     directory / BASE_SNAPSHOT_FILE, LogReader(file_system, "").read_record(base_step)
                 )
 
-            _try_coordinators(list_sources(), download_base)
-            file_system.sync_file(BASE_SNAPSHOT_FILE)
-        elif manifest.config.initial_snapshot is not None:
+            try:
+                _try_coordinators(list_sources(), download_base)
+                file_system.sync_file(BASE_SNAPSHOT_FILE)
+            except LivestageError:
+                if info.first_step > 1:
+                    raise
+                (directory / BASE_SNAPSHOT_FILE).unlink(missing_ok=True)  # The copy replays from step 1.
+        if info.first_step == 1 and manifest.config.initial_snapshot is not None:
             download = partial(
                 download_coordinator_initial_snapshot, client, manifest, directory / INITIAL_SNAPSHOT_FILE
             )
