@@ -718,6 +718,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An unreadable block at the end of a segment was never repaired](bugs/bad-block-at-segment-end.md)
 - [`log resubmit` could not pass a batch that the successor's schema rejects](bugs/resubmit-stops-at-other-schema.md)
 - [`log copy` failed on a mount point](bugs/log-copy-into-mount-point.md)
+- [A successor of an earlier release's export can reset a reduced rate (open)](bugs/legacy-successor-resets-plateau-rate.md)
 - [`log copy` omitted the base snapshot of an early trim](bugs/log-copy-omits-early-base.md)
 - [An unfrozen stage ignored the reductions of `ReduceLROnPlateau`](bugs/unfrozen-stage-ignores-plateau.md)
 - [A leading coordinator that loses its large packets keeps its term (open)](bugs/leader-loses-large-packets.md)

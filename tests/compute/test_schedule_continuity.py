@@ -329,3 +329,25 @@ def test_unfrozen_stage_has_the_reductions_of_a_plateau(tmp_path, history, optim
         pipeline.run_step(batch)
         rates = [executor.built.state.optimizer.groups[0]["lr"] for executor in pipeline.executors]
         assert rates == pytest.approx([0.1 * 0.5 ** (index // 2)] * 2)
+
+
+class GroupedPlateau(PlateauBackbone):
+    def create_optimizer(self, module):
+        groups = [{"params": [item]} for item in module.parameters()]
+        return torch.optim.AdamW(groups if self.options["is_grouped"] else module.parameters(), lr=0.1)
+
+
+ESTIMATED_GROUPS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the stored groups are taken for the built ones"
+)
+
+
+@pytest.mark.parametrize("is_grouped", [False, pytest.param(True, marks=ESTIMATED_GROUPS)])
+def test_successor_of_a_legacy_export_keeps_a_reduced_rate(tmp_path, is_grouped):
+    job = create_configured_job(GroupedPlateau, is_legacy=True, is_frozen=False, is_grouped=False)
+    run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))
+    successor = start_successor(tmp_path, pipeline, model=GroupedPlateau, is_grouped=is_grouped)
+    expected, actual = (
+        item.executors[0].built.state.optimizer.groups[0]["lr"] for item in (pipeline, successor)
+    )
+    assert actual == expected < 0.1
