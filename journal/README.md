@@ -491,7 +491,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`squeeze()` changed the result in microbatches of one row](bugs/one-row-changes-result.md)
 - [The loss set the rate of the last stage only](bugs/loss-sets-rate-of-last-stage.md)
 - [A loop with `enumerate` set the rate of the last stage only](bugs/enumerated-groups-escape-rate-guard.md)
-- [Freezing part of a stage deletes its Adam moments (open)](bugs/freezing-deletes-adam-moments.md)
+- [Freezing part of a stage deleted its Adam moments](bugs/freezing-deletes-adam-moments.md)
 - [A frozen stage's optimizer counts no steps (open)](bugs/frozen-optimizer-never-steps.md)
 - [A new `defaultdict` in a later step halts the job (open)](bugs/new-defaultdict-halts-job.md)
 - [`group.update` in the loss set the rate of the last stage only](bugs/group-update-escapes-rate-guard.md)

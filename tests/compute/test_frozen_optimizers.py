@@ -4,10 +4,13 @@ import pytest
 import safetensors.torch
 import torch
 
+from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.model import split_sequential
+from livestage.protocol.job import LegacyRevision
 from tests.compute.components import Dense
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.revisions import update_pipeline
+from tests.compute.revisions import PlainTraining, update_pipeline
+from tests.compute.test_revision_merge import start_successor
 from tests.compute.test_schedule_continuity import FIRST_BATCHES, Configured, create_configured_job, run_steps
 
 
@@ -19,6 +22,9 @@ class CountingSGD(torch.optim.SGD):
 
 class Model(Configured):
     source_modules = (__name__, *Configured.source_modules)
+
+    def build_unsplit(self):
+        return self.build_stage(0, 1)
 
     def build_stage(self, stage, stage_count):
         layers = [lambda: Dense().requires_grad_(not self.options["is_frozen"]), Dense]
@@ -49,10 +55,7 @@ class AdamModel(Model):
         return torch.optim.AdamW(module.parameters())
 
 
-_LOST_MOMENTS = pytest.mark.xfail(strict=True, raises=KeyError, reason="the image omits them")
-
-
-@pytest.mark.parametrize("stage_count", [2, pytest.param(1, marks=_LOST_MOMENTS)])
+@pytest.mark.parametrize("stage_count", [2, 1])
 def test_frozen_layer_keeps_its_adam_moments(tmp_path, stage_count):
     def read_moments():
         tensors = safetensors.torch.load(pipeline.export(tmp_path / "state", full_state=True).read_bytes())
@@ -66,3 +69,36 @@ def test_frozen_layer_keeps_its_adam_moments(tmp_path, stage_count):
     update_pipeline(pipeline, 2, is_frozen=False)
     pipeline.run_step(FIRST_BATCHES[0], is_skipped=True)
     assert expected.any() and torch.equal(read_moments(), expected)
+
+
+class FilteredAdamModel(Model):
+    def create_optimizer(self, module):
+        return torch.optim.AdamW(item for item in module.parameters() if item.requires_grad)
+
+
+@pytest.mark.parametrize("model", [AdamModel, FilteredAdamModel])
+@pytest.mark.parametrize("history", ["update", "upgrade", "successor", "resplit"])
+def test_unfrozen_layer_continues_as_in_pytorch(tmp_path, model, history):
+    stage_count = 2 if history == "resplit" else 1
+    job = create_configured_job(model, stage_count, history == "upgrade", is_frozen=False, weighs_loss=False)
+    pipeline = LocalPipeline(job)
+    plain = PlainTraining(pipeline.job, pipeline.load_weights(tmp_path))
+    run_steps(FIRST_BATCHES, pipeline, plain)
+    if history in ("successor", "resplit"):
+        pipeline = start_successor(tmp_path, pipeline, 1, model=model, is_frozen=True)
+    else:
+        update_pipeline(pipeline, 1, LegacyRevision(0, {}), is_frozen=True)
+    plain.module[0].requires_grad_(False)
+    run_steps(FIRST_BATCHES[:2], pipeline, plain)
+    number = 0 if history in ("successor", "resplit") else 1
+    restarted = TorchStageExecutor(pipeline.job, 0, revision_number=number)
+    restarted.load(pipeline.executors[0].capture())
+    pipeline.run_step(FIRST_BATCHES[2])
+    expected, pipeline.executors = pipeline.executors[0].capture().descriptor, [restarted]
+    pipeline.step -= 1
+    run_steps(FIRST_BATCHES[2:3], pipeline, plain)
+    assert restarted.capture().descriptor == expected
+    update_pipeline(pipeline, 2, is_frozen=False)
+    plain.module[0].requires_grad_(True)
+    run_steps(FIRST_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)

@@ -3,7 +3,7 @@
 So capturing a version and loading one copy no weights, and a failed update cannot damage its parent.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -158,6 +158,8 @@ class StageState:
         self._has_untracked_attributes = False
         self._layout = StateLayout(self.module_state.entries)
         self._adam: BlockwiseAdam | None = None
+        self._frozen_moment_entries: list[TensorEntry] = []
+        """Adam's entries of the parameters that `_adam` omits. An image has those that were once trained."""
         self._early_update: ImageUpdate | None = None
         if (
             (optimizer := self.optimizer.optimizer) is not None
@@ -181,6 +183,9 @@ class StageState:
             adam_entries = create_adam_entries([entry for group in groups for entry in group])
             self._layout = StateLayout([*self.module_state.entries, *adam_entries])
             self._adam = BlockwiseAdam(self._layout, groups)
+            if config.has_compute_fixes:
+                frozen = [item for item in self._entries.values() if item not in self._adam.written_entries]
+                self._frozen_moment_entries = create_adam_entries(frozen)
         self._fixed_entries = self._layout.entries
         """Every version starts with these. Other optimizers' tensors and attributes' tensors follow."""
 
@@ -243,8 +248,8 @@ class StageState:
             self._continue_image(image, is_successor=False, step=None)
             return
         stored = tuple(entry for entry in entries if entry.kind not in self._list_variable_kinds())
-        if stored != self._fixed_entries:
-            raise create_layout_error({entry.name for entry in set(stored) ^ set(self._fixed_entries)})
+        if stored != (expected := (*self._fixed_entries, *self._select_frozen_moments(entries))):
+            raise create_layout_error({entry.name for entry in set(stored) ^ set(expected)})
         if entries != self._layout.entries:
             self._layout = trailer.layout
         buffer = self._pool.adopt_image(self._layout, image)
@@ -269,6 +274,15 @@ class StageState:
     def _list_variable_kinds(self) -> list[TensorKind]:
         return [TensorKind.ATTRIBUTE, *([] if self.has_fixed_layout else [TensorKind.OPTIMIZER])]
 
+    def _select_frozen_moments(self, entries: Sequence[TensorEntry]) -> list[TensorEntry]:
+        """Every version copies these from its parent, since a later revision may unfreeze the parameters."""
+        stored = set(entries) if self._frozen_moment_entries else set()
+        return [entry for entry in self._frozen_moment_entries if entry in stored]
+
+    def _get_frozen_moments(self) -> dict[TensorEntry, torch.Tensor]:
+        entries = self._select_frozen_moments(self._buffer.layout.entries)
+        return {entry: self._buffer.get_tensor(entry) for entry in entries}
+
     def _continue_image(self, image: StateImage, is_successor: bool, step: int | None) -> None:
         """Load the image of another revision or job. It stays the current version until the next update."""
         trailer = read_trailer(image.data)
@@ -281,7 +295,8 @@ class StageState:
         names = self.module_state.parameter_names
         own_names = set(names.values())
         tied_names = {name for name, _ in self._module.named_parameters(remove_duplicate=False)} - own_names
-        entries = [*self._fixed_entries, *select_entries(stored, self._list_variable_kinds(), own_names)]
+        entries = [*self._fixed_entries, *self._select_frozen_moments(stored)]
+        entries += select_entries(stored, self._list_variable_kinds(), own_names)
         self.attributes.restore(StoredAttributes())
         entries += self.optimizer.list_missing_entries(entries)
         trained = [item for group in self.optimizer.groups for item in group["params"] if item.requires_grad]
@@ -321,7 +336,8 @@ class StageState:
         """Make version 0 from a full-state export of `step`, in a job with `compute_version`."""
         self._continue_image(image, is_successor=True, step=step)
         tensors = {entry: self._buffer.get_tensor(entry) for entry in self._fixed_entries}
-        target = self._write_tensors(tensors, self.optimizer.get_tensors(), self._stored_attributes)
+        optimizer_tensors = self.optimizer.get_tensors() | self._get_frozen_moments()
+        target = self._write_tensors(tensors, optimizer_tensors, self._stored_attributes)
         self.load(target.publish({}))
 
     def assume_update_count(self, step: int) -> None:
@@ -459,7 +475,7 @@ class StageState:
             for entry in self._fixed_entries
             if entry not in adam.written_entries
         }
-        target = self._write_tensors(tensors, {}, attributes)
+        target = self._write_tensors(tensors, self._get_frozen_moments(), attributes)
         weights = {self.module_state.parameters[entry]: tensor for entry, tensor in written.items()}
         if (update := self._early_update) is None or update.target is not target:
             update = ImageUpdate(adam, self._buffer, target, self.quantized_weights)
