@@ -690,8 +690,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`validate` failed on the rows after the last full batch](bugs/validate-fails-on-partial-batch.md)
 - [Spreadsheet days beside dates counted as seconds](bugs/spreadsheet-days-beside-dates.md)
 - [An id column whose first cells are empty was ignored](bugs/empty-first-ids-merge-series.md)
-- [A row of distinct units replaces the header (open)](bugs/units-row-replaces-header.md)
-- [A header without three complete rows is not found (open)](bugs/header-without-complete-rows.md)
+- [A row of distinct units replaces the header (partly open)](bugs/units-row-replaces-header.md)
+- [A header without three complete rows is not found (partly open)](bugs/header-without-complete-rows.md)
 - [A repeated header hid the rows above it](bugs/repeated-header-hides-rows.md)
 - [Seconds with an interval of 61 s were read as months](bugs/seconds-read-as-months.md)
 - [A word in a file's first rows made `cpu` an id](bugs/word-makes-value-column-an-id.md)

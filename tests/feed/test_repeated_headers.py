@@ -57,14 +57,120 @@ def test_header_of_a_leading_summary_is_a_title(block):
     assert read_first_cells(text) == ["a", "b", "c"]
 
 
+def read_names(text, legacy_row_count=0):
+    reader = RecordReader("a.csv", CsvOptions(), Notices(), None, lambda: None, legacy_row_count)
+    assert len(reader.read_records(text.encode(), is_end=True)) == 8
+    return reader.header.names
+
+
 @pytest.mark.parametrize(
     "units",
     [
         "[UTC],[ms]",
-        pytest.param("UTC,ms", marks=pytest.mark.xfail(strict=True, reason="it has the form of a header")),
+        "UTC,ms",
+        "s,Mbps",
+        "yyyy-mm-dd hh:mm,kW",
+        "datetime,float",
+        pytest.param("TS,degC", marks=pytest.mark.xfail(strict=True, reason="it has the form of a header")),
     ],
 )
 def test_row_of_distinct_units_is_no_header(units):
-    reader = RecordReader("a.csv", CsvOptions(), Notices(), None, lambda: None)
-    assert len(reader.read_records(format_blocks([8], f"time,value\n{units}").encode(), is_end=True)) == 8
-    assert reader.header.names == ["time", "value"]
+    assert read_names(format_blocks([8], f"time,value\n{units}")) == ["time", "value"]
+
+
+def test_file_that_a_release_has_counted_keeps_its_column_names():
+    assert read_names(format_blocks([8], "time,value\nUTC,ms"), legacy_row_count=3) == ["utc", "ms"]
+
+
+@pytest.mark.parametrize("header", ["day,bytes", "time,bytes", "utc,load"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Site,Leeds",
+        "Time,hourly",
+        "Report,Traffic\nInterval,300\nExported,2024-02-01",
+        "from,to\n2024-01-01,2024-01-31",
+        "latitude,longitude\n53.8,-1.5",
+    ],
+)
+def test_title_of_the_same_width_is_skipped(title, header):
+    assert read_names(format_blocks([8], f"{title}\n{header}")) == header.split(",")
+
+
+@pytest.mark.parametrize(
+    ("name", "separator"), [("time", "\n"), ("time", "Details\n"), ("time", "# rows\n"), ("date", "")]
+)
+def test_separate_block_of_parameters_is_skipped(name, separator):
+    text = format_blocks([8], f"{name},row_count\n2024-01-01,8\n{separator}time,value")
+    assert read_names(text) == ["time", "value"]
+
+
+@pytest.mark.parametrize("row_count", [1, 2])
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "ERROR,timeout",
+        "\nTraceback\nERROR,timeout",
+        "time,load",
+        "\nReport\ntime,value",
+    ],
+)
+def test_line_that_would_hide_the_rows_above_it_is_refused(tmp_path, lines, row_count):
+    text = format_blocks([row_count]) + format_blocks([8], lines, start=row_count)
+    (path := tmp_path / "a.csv").write_text(text)
+    line_number = row_count + 2 + lines.count("\n")
+    with pytest.raises(InvalidInputError, match=f"line {line_number}: .* but line 2 may be a row"):
+        feed_source(sources.FileSource(path), FakeCluster(), [])
+    assert len(read_first_cells(text, legacy_row_count=8)) == 8
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "1,5\nERROR,timeout\n2,6\n3,7\n4,8",
+        "a,5\nERROR,timeout\na,6\nb,7\nc,8",
+        pytest.param(
+            "a,5\nERROR,timeout\nb,6\nc,7\nd,8",
+            marks=pytest.mark.xfail(strict=True, reason="`a,5` has the form of a parameter"),
+        ),
+    ],
+)
+def test_line_that_would_hide_rows_without_times_is_refused(rows):
+    with pytest.raises(InvalidInputError, match="line 3: "):
+        read_first_cells(f"id,value\n{rows}\n")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Traffic report\n\ntime,value\n",
+        "time,value\n[s],[%]\n",
+        "time,value\nUTC,ms\n",
+        "time,value\n(0 rows)\n",
+    ],
+)
+def test_export_without_rows_is_read_once_it_has_rows(tmp_path, text):
+    (directory := tmp_path / "spool").mkdir()
+    (directory / "a.csv").write_text(text)
+    (directory / "b.csv").write_text(format_blocks([4]))
+    cluster = FakeCluster()
+    feed_source(sources.FileSource(directory), cluster, [tmp_path / "log"])
+    assert cluster.list_values() == list(range(4))
+    append_text(directory / "a.csv", format_blocks([4], "", start=4))
+    feed_source(sources.FileSource(directory), cluster, [tmp_path / "log"])
+    assert cluster.list_values() == list(range(8))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "time,value\n(5 rows)\n",
+        "time,state\nmorning,up\n",
+        "name,role\nann,date\n",
+        "time value\n1 5\n2 6\n",
+        "1,5\n2,6\ntime,value,unit\n",
+    ],
+)
+def test_file_with_unread_rows_is_no_empty_export(text):
+    with pytest.raises(InvalidInputError, match="found no line of column names"):
+        read_first_cells(text)

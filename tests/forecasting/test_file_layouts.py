@@ -108,13 +108,18 @@ def test_one_series_whose_id_column_starts_with_empty_cells_is_read(tmp_path, na
     assert (series.name, series.slot_count) == ("a/traffic", 100)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="only complete rows identify a header")
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
         ("Traffic report\n\ntime,load\n", []),
         ("time,load\n(0 rows)\n", []),
-        ("count,load\n4,\n,9\n1,5\n2,6\n3,7\n", ["4", "", "1", "2", "3"]),
+        pytest.param(
+            "count,load\n4,\n,9\n1,5\n2,6\n3,7\n",
+            ["4", "", "1", "2", "3"],
+            marks=pytest.mark.xfail(
+                strict=True, raises=InvalidInputError, reason="only complete rows identify a header"
+            ),
+        ),
     ],
 )
 def test_header_without_complete_rows_is_found(text, expected):

@@ -15,6 +15,7 @@ from livestage.feed.csv_reader import influx
 from livestage.feed.csv_reader.cells import is_missing
 from livestage.feed.csv_reader.numbers import is_number
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name, normalize_percent_name
+from livestage.feed.csv_reader.preamble import are_units_of, find_earlier_table, is_empty_export
 from livestage.feed.csv_reader.summaries import SUMMARY_LABEL, RowHistory, SummaryFinder, is_row_count
 from livestage.feed.csv_reader.times import is_date
 from livestage.feed.notices import Notices
@@ -204,6 +205,8 @@ class RecordReader:
             for sample_count in range(SAMPLE_RECORD_COUNT - 1, 0, -1):
                 self.header = self.header or self._match_header(self._searched_line_count, sample_count)
         if self.header is not None:
+            if not (self._options.header_line or self._legacy_row_count):
+                self._check_preamble(self.header)
             line_number = self.header.sample[0].line_number
             line_number = self._first_line_numbers.get((self.header.delimiter, line_number), line_number)
             self._consumed_line_count = line_number - 1
@@ -223,11 +226,36 @@ class RecordReader:
                 )
             return
         lines = [line.strip() for line in self._lines if line.strip()]
-        if len(self._lines) >= max_line_count or (is_end and len(lines) > 1):
+        if len(self._lines) >= max_line_count or (is_end and len(lines) > 1 and not self._is_empty_export()):
             raise InvalidInputError(
                 f"{self._source_name}: found no line of column names above rows of data. The file starts "
                 f"with {[line[:80] for line in lines[:2]]}. Add a header, or pass --header-line. "
                 "The separator must be a comma, semicolon, tab or vertical bar"
+            )
+
+    def _is_empty_export(self) -> bool:
+        return any(
+            is_empty_export([item.cells for item in _parse_lines(self._lines, delimiter) if any(item.cells)])
+            for delimiter in DELIMITERS
+        )
+
+    def _check_preamble(self, header: Header) -> None:
+        """Refuse `header` if the lines above it, which would be skipped as titles, may be rows."""
+        if influx.is_influx_header(header.titles):
+            return
+        records = _parse_lines(self._lines[: header.sample[0].line_number - 1], header.delimiter)
+        while records and _rename_labels(records[-1].cells) != header.titles:
+            records.pop()
+        preamble = [[] if _is_filler(item.cells) else item.cells for item in records[:-1]]
+        sample = [item.cells for item in header.sample]
+        if indices := find_earlier_table(preamble, header.titles, sample):
+            header_line, row_line = (records[index].line_number for index in indices)
+            line_number, text = records[-1].line_number, header.delimiter.join(header.titles)
+            raise self._create_error(
+                line_number,
+                f"{text[:80]!r} has the form of a header, but line {row_line} may be a row of the header in "
+                f"line {header_line}. If it is, delete the lines between the rows. If all lines above line "
+                f"{line_number} are titles, delete them, or pass --header-line {line_number}",
             )
 
     def _inherit_header(self) -> Header | None:
@@ -283,7 +311,8 @@ class RecordReader:
             if len(records) <= sample_count:
                 continue
             preamble, sample = records[:-sample_count], records[-sample_count:]
-            names = preamble[0].cells if header_line else _choose_header_cells(preamble, sample)
+            is_legacy = self._legacy_row_count > 0
+            names = preamble[0].cells if header_line else _choose_header_cells(preamble, sample, is_legacy)
             if names is not None and (len(names) > 1 or not set(names[0]) & set(DELIMITERS)):
                 units = [] if names is preamble[-1].cells else preamble[-1].cells
                 if not (header_line or self._legacy_row_count) and _is_row_without_numbers(units, sample):
@@ -389,6 +418,19 @@ class RecordReader:
         return InvalidInputError(f"{self._source_name}, line {line_number}: {reason}")
 
 
+def _parse_lines(lines: Sequence[str], delimiter: str) -> list[Record]:
+    """Return no records if `lines` are invalid with `delimiter`."""
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+    records, line_number = [], 1
+    try:
+        for cells in reader:
+            records.append(Record(line_number, [cell.strip() for cell in cells]))
+            line_number = reader.line_num + 1
+    except csv.Error:
+        return []
+    return records
+
+
 def _create_header(delimiter: str, titles: list[str], sample: list[Record]) -> Header:
     titles = _rename_labels(titles)
     return Header(delimiter, titles, _normalize_titles(titles), sample)
@@ -433,11 +475,15 @@ def _are_separate_rows(lines: Sequence[Sequence[str]], header: Header) -> bool:
     return all(any(map(_is_data, cells)) for cells in rows) and 2 * valid_count > len(rows)
 
 
-def _choose_header_cells(preamble: Sequence[Record], sample: Sequence[Record]) -> list[str] | None:
+def _choose_header_cells(
+    preamble: Sequence[Record], sample: Sequence[Record], is_legacy: bool
+) -> list[str] | None:
     """Return the column names of `sample`: the last preamble record, or the one above a row of units."""
     *_, last = candidates = [record.cells for record in preamble[-2:]]
-    if len(candidates) == 2 and _is_units_row(last) and _is_header_of(candidates[0], sample):
-        return candidates[0]
+    if len(candidates) == 2 and _is_header_of(candidates[0], sample):
+        is_adjacent = preamble[-1].line_number == preamble[-2].line_number + 1
+        if _is_units_row(last) or (is_adjacent and not is_legacy and are_units_of(last, candidates[0])):
+            return candidates[0]
     return last if _is_header_of(last, sample) else None
 
 
