@@ -723,6 +723,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An unfrozen stage ignored the reductions of `ReduceLROnPlateau`](bugs/unfrozen-stage-ignores-plateau.md)
 - [A leading coordinator that loses its large packets keeps its term (open)](bugs/leader-loses-large-packets.md)
 - [The feed is refused after a restore that loses its batches (open)](bugs/feed-refused-after-restore.md)
+- [An older read log misplaces rows, or is refused (open)](bugs/older-read-log-misplaces-rows.md)
 - [The mirror silently kept an unreadable block](bugs/mirror-keeps-unreadable-block.md)
 - [`log verify` passed a base snapshot with a damaged header](bugs/log-verify-skips-unreadable-base.md)
 - [`renew` disconnected holders that had left the fleet file](bugs/renew-disconnects-unlisted-servers.md)

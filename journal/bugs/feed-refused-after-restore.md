@@ -8,6 +8,7 @@
   The checkpoint and the job are the same whichever file was read first. If that was `a.csv`, `b.csv` is unfed. Otherwise it was fed.
 - **Not built:** keeping earlier checkpoints. A fixed number of them ends after as many starts, while a backup can have any age. Thinning them by age would work for
   later restores. It needs new stored files, and an option: a rewind before `history carry-over` can train on rows twice.
-- **Done instead:** the manual says to back up the state directory before the coordinators, and to restore it with them. The error names that backup. The feed then regenerates the later batches.
-  On real processes, both procedures then fed every row once.
+- **Done instead:** the manual says to back up the state directory and the coordinators while the feed is stopped, and to restore them together.
+  Its first version accepted any earlier copy, which [was wrong](older-read-log-misplaces-rows.md).
+  On real processes, both procedures fed every row once with such an earlier copy, without an update and with files in name order.
 - **Test:** `test_feed_continues_after_a_restore_of_the_job`, which is expected to fail without that backup.

@@ -281,8 +281,7 @@ class StreamFeed:
             raise InvalidInputError(
                 f"{log.path} records that batch {checkpoint.sequence} of producer {progress.producer!r} was "
                 f"acknowledged, but the job has only {last_sequence}. In a successor job, let "
-                "`livestage log resubmit` finish first. If a restore lost those batches, replace this file "
-                "with a backup from before them"
+                "`livestage log resubmit` finish first"
             )
         # With a stated id column, --merge-files changes no batch.
         if (
