@@ -1,8 +1,14 @@
-# A frozen stage's optimizer counts no steps (open)
+# A frozen stage's optimizer counted no steps (partly open)
 
 - **Found by** the independent test of the operator's tools.
-- **Shows as** a backbone that moved by 0.055 instead of 0.004 in ten steps after an update had unfrozen it. The optimizer kept its own step count in its groups.
-- **Cause:** a stage that starts frozen omits `step()` unless it has a gradient or a hook, since a `step` may need at least one gradient.
-- **Tried and not kept:** always calling `step()`, and ignoring its exception in such a stage. A prototype corrected an optimizer that counts first, but not one that
-  first stacks the gradients' norms. It also changes the digests of logged steps, and no time remained to test it with other optimizers and with upgrades.
-- **Test:** `test_optimizer_of_an_unfrozen_stage_has_counted_every_step`, expected to fail.
+- **Showed as** a backbone that moved by 0.055 instead of 0.004 in ten steps after an update had unfrozen it. The optimizer kept its own step count in its groups.
+- **Cause:** a stage that started frozen omitted `step()` unless it had a gradient or a hook, since a `step` may need at least one gradient.
+- **Fix:** the stage calls `step()` in every update, as PyTorch does. Where it omitted the call before, it ignores an exception, and keeps what `step` had changed until then.
+  Without `compute_version` such a stage has no optimizer, so released logs are unaffected. The images of twelve of PyTorch's optimizers, with and without schedulers, had the same bytes before and after.
+- **Tests:** `test_optimizer_of_an_unfrozen_stage_has_counted_every_step`, and `test_unfrozen_stage_continues_the_schedule_of_its_optimizer`, whose open cases are expected to fail.
+
+| Still open | Why |
+|---|---|
+| `step` fails or returns without a gradient before it counts, such as one that first stacks the gradients' norms | Tried: the call does not correct it. It would need the other stages' gradients |
+| `create_optimizer` omits frozen parameters, and `build_stage` splits the model itself | The stage has no optimizer. Keeping an empty one, as for `ReduceLROnPlateau`, was not attempted |
+| An earlier release ran the frozen steps | The stage had no optimizer then, and counts from the upgrade. Not attempted |

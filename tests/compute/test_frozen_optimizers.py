@@ -3,13 +3,16 @@
 import pytest
 import safetensors.torch
 import torch
+from msgspec.structs import replace
 
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.model import split_sequential
 from livestage.protocol.job import LegacyRevision
 from tests.compute.components import Dense
+from tests.compute.composed import assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import PlainTraining, update_pipeline
+from tests.compute.settings_models import NoamWrapper
 from tests.compute.test_revision_merge import start_successor
 from tests.compute.test_schedule_continuity import FIRST_BATCHES, Configured, create_configured_job, run_steps
 
@@ -37,10 +40,7 @@ class Model(Configured):
         return None
 
 
-_OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a frozen stage omits step()")
-
-
-@pytest.mark.parametrize("is_frozen", [False, pytest.param(True, marks=_OPEN_BUG)])
+@pytest.mark.parametrize("is_frozen", [False, True])
 def test_optimizer_of_an_unfrozen_stage_has_counted_every_step(is_frozen):
     pipeline = LocalPipeline(create_configured_job(Model, 2, False, is_frozen=is_frozen))
     run_steps(FIRST_BATCHES, pipeline)
@@ -48,6 +48,73 @@ def test_optimizer_of_an_unfrozen_stage_has_counted_every_step(is_frozen):
     pipeline.run_step(FIRST_BATCHES[0])
     counts = [item.built.state.optimizer.groups[0]["step_count"] for item in pipeline.executors]
     assert counts == [len(FIRST_BATCHES) + 1] * 2
+
+
+class DecayingSGD(torch.optim.SGD):
+    def __init__(self, parameters, kind):
+        super().__init__(parameters, lr=0.1)
+        self.kind, self.step_count = kind, 0
+
+    def compute_norm(self):
+        gradients = [item.grad for item in self.param_groups[0]["params"] if item.grad is not None]
+        return torch.stack([gradient.norm() for gradient in gradients]).norm()
+
+    def step(self):
+        if self.kind == "early_norm":
+            self.compute_norm()
+        self.step_count += 1
+        self.param_groups[0]["lr"] = 0.1 / self.step_count
+        if self.kind == "late_norm":
+            self.compute_norm()
+        super().step()
+
+
+class DecayingModel(Model):
+    def build_stage(self, stage, stage_count):
+        if self.options["kind"] == "own_split":
+            return super().build_stage(0, 1)[stage : stage + 1 + (stage_count == 1)]
+        return super().build_stage(stage, stage_count)
+
+    def create_optimizer(self, module):
+        kind = self.options["kind"]
+        if kind == "wrapper":
+            return NoamWrapper(torch.optim.AdamW(module.parameters()), 0.1)
+        is_filtered = kind in ("filtered", "own_split")
+        return DecayingSGD(
+            [item for item in module.parameters() if item.requires_grad or not is_filtered], kind
+        )
+
+
+_OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the frozen stage counts no step")
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        *("plain", "wrapper", "filtered", "late_norm"),
+        *(pytest.param(kind, marks=_OPEN_BUG) for kind in ("early_norm", "own_split", "upgrade")),
+    ],
+)
+def test_unfrozen_stage_continues_the_schedule_of_its_optimizer(tmp_path, kind):
+    job = create_configured_job(
+        DecayingModel, 2, kind == "upgrade", is_frozen=True, kind=kind, weighs_loss=False
+    )
+    pipeline = LocalPipeline(job)
+    plain = PlainTraining(
+        replace(job, options=job.options | {"is_frozen": False}), pipeline.load_weights(tmp_path)
+    )
+    plain.module[0].requires_grad_(False)
+    run_steps(FIRST_BATCHES, pipeline, plain)
+    update_pipeline(pipeline, 1, LegacyRevision(0, {}), is_frozen=False)
+    plain.module[0].requires_grad_(True)
+    run_steps(FIRST_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
+
+
+@pytest.mark.parametrize("kind", ["plain", "wrapper", "filtered", "late_norm", "early_norm"])
+def test_frozen_stage_with_a_custom_optimizer_is_accepted_and_restarts(tmp_path, kind):
+    job = create_configured_job(DecayingModel, 2, False, is_frozen=True, kind=kind)
+    assert_restarts_keep_the_bits(start_pipeline(job).job, FIRST_BATCHES, tmp_path)
 
 
 class AdamModel(Model):

@@ -180,18 +180,19 @@ class StageOptimizer:
         """Scale the change of the weights, which works however the optimizer chooses its rate."""
         parameters = [parameter for parameter in self._names if parameter.requires_grad and scale != 1]
         previous = [parameter.detach().clone() for parameter in parameters]
-        if self.optimizer is not None and not self._is_idle():
+        if self.optimizer is not None:
+            may_fail = self._is_empty or self._is_idle()
             try:
                 with self.activate_view():
-                    self.optimizer.step()
-            except Exception as error:  # A hook may need at least one parameter.
-                if not self._is_empty or isinstance(error, MemoryError | LivestageError):
+                    self.optimizer.step()  # Also without gradients, since it may count its calls.
+            except Exception as error:  # A hook may need at least one parameter, and a `step` one gradient.
+                if not may_fail or isinstance(error, MemoryError | LivestageError):
                     raise
         for parameter, weights in zip(parameters, previous, strict=True):
             parameter.detach().sub_(weights).mul_(scale).add_(weights)
 
     def _is_idle(self) -> bool:
-        """A `step` may need at least one gradient. A hook may unfreeze the stage."""
+        """Return whether the step has no gradient to apply, and no hook that could unfreeze the stage."""
         hooks = (getattr(self.optimizer, f"_optimizer_step_{kind}_hooks", None) for kind in ("pre", "post"))
         return self.starts_frozen and not any(hooks) and all(item.grad is None for item in self._names)
 
