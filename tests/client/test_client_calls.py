@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from livestage.client import api_client, download_pool, export
 from livestage.client.tensorboard import EventFileWriter
+from livestage.client.validation import validate_model
 from livestage.coordinator.stores.event_history import ValidationHistory
 from livestage.protocol.errors import LivestageError
 from livestage.testbed.cluster import LocalCluster
@@ -55,6 +56,12 @@ def test_numpy_scalars_are_sent_like_built_in_ones(offline_client):
 def test_invalid_batch_raises_a_livestage_error(offline_client, batch):
     with pytest.raises(LivestageError):
         offline_client.submit_batch(batch, "test", 1)
+
+
+@pytest.mark.parametrize("batch", [[numpy.ones(2)], [[1.0]], "load", None, 8])
+def test_validation_batch_of_another_type_raises_a_livestage_error(offline_client, batch):
+    with pytest.raises(LivestageError, match="expected a mapping or bytes"):
+        validate_model(offline_client, [batch], "test")
 
 
 def test_repeated_validation_is_stored_once():

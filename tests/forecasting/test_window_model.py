@@ -151,6 +151,15 @@ def test_model_that_squeezes_forecasts_one_row(tmp_path, monkeypatch):
         forecaster.predict_values(history[:1])
 
 
+@pytest.mark.parametrize("dtype", ["uint8", "uint32", "uint64", "int8"])
+def test_forecast_of_integers_equals_that_of_floats(tmp_path, dtype):
+    save_config(job_path := tmp_path / "job.toml", job := create_job())
+    forecaster = load_forecaster(start_pipeline(job).export(tmp_path / "snapshot"), job_path)
+    history = np.random.default_rng(0).integers(-128 if dtype == "int8" else 0, 128, (3, 24), dtype)
+    expected = forecaster.predict_values(history.astype(np.float64))
+    np.testing.assert_array_equal(forecaster.predict_values(history), expected)
+
+
 def test_forecast_with_another_hash_seed_is_refused(tmp_path, monkeypatch):
     save_config(job_path := tmp_path / "job.toml", job := create_job())
     monkeypatch.setattr(hash_seed, "_STARTUP_VALUE", "42")

@@ -109,13 +109,10 @@ class ApiClient:
         2, 3 and submits them in order. Repeating a call returns the same step, so repeat it after
         `UnavailableError` or `BackpressureError`, which are raised only once `timeout_s` has passed.
         """
-        from livestage.protocol.batches import MAX_BATCH_BYTES, encode_batch
+        from livestage.protocol.batches import MAX_BATCH_BYTES, encode_batch, view_payload
 
         payload = encode_batch(dict(batch)) if isinstance(batch, Mapping) else batch
-        try:
-            view = memoryview(payload)
-        except (TypeError, ValueError):
-            raise InvalidInputError(f"batch is a {type(batch)}, expected a mapping or bytes") from None
+        view = view_payload(payload)
         if (size := view.nbytes) > MAX_BATCH_BYTES:
             raise InvalidInputError(f"the batch has {size} bytes, and the limit is {MAX_BATCH_BYTES}")
         if not isinstance(payload, bytes):  # Such as an array, or a view with strides.

@@ -21,7 +21,7 @@ from livestage.client.api_client import ApiClient
 from livestage.client.errors import UnavailableError
 from livestage.client.peer import Peer
 from livestage.protocol.api import PRODUCER_PATTERN
-from livestage.protocol.batches import encode_batch, validate_batch
+from livestage.protocol.batches import encode_batch, validate_batch, view_payload
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
@@ -111,10 +111,16 @@ def validate_model(
 def _encode_batches(batches: Batches) -> list[bytes]:
     if isinstance(batches, Mapping | Buffer):
         raise InvalidInputError("batches is one batch; expected a list of batches")
-    payloads = [encode_batch(batch) if isinstance(batch, Mapping) else bytes(batch) for batch in batches]
+    payloads = [_encode_payload(batch) for batch in batches]
     if not payloads:
         raise InvalidInputError("batches is empty; expected at least one batch")
     return payloads
+
+
+def _encode_payload(batch: Buffer | Mapping[str, Any]) -> bytes:
+    if isinstance(batch, Mapping):
+        return encode_batch(batch)
+    return batch if isinstance(batch, bytes) else view_payload(batch).tobytes()
 
 
 def plan_batch(manifest: JobManifest, index: int, batch: bytes) -> StepSpec:

@@ -92,6 +92,7 @@ class Forecaster:
 
         Only a row with a negative value can have a negative forecast.
         """
+        history = np.asanyarray(history, np.float64)  # Differences of integers can overflow.
         try:
             return self._predict_rows(history)
         except InvalidInputError:

@@ -55,6 +55,14 @@ def _convert_array(name: object, value: object) -> "NDArray[Any]":
     return array
 
 
+def view_payload(payload: Any) -> memoryview:
+    """Return a view of a client's batch that is no mapping, or raise `InvalidInputError`."""
+    try:
+        return memoryview(payload)
+    except (TypeError, ValueError):
+        raise InvalidInputError(f"batch is a {type(payload)}, expected a mapping or bytes") from None
+
+
 def decode_batch(payload: bytes) -> "dict[str, NDArray[Any]]":
     """The inverse of `encode_batch`."""
     import safetensors.numpy
