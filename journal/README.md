@@ -690,6 +690,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`validate` failed on the rows after the last full batch](bugs/validate-fails-on-partial-batch.md)
 - [Spreadsheet days beside dates counted as seconds](bugs/spreadsheet-days-beside-dates.md)
 - [An id column whose first cells are empty was ignored](bugs/empty-first-ids-merge-series.md)
+- [`predict_values` was wrong for unsigned integers](bugs/forecast-of-unsigned-history.md)
+- [`validate_model` raised `TypeError` for a batch that is a list](bugs/validation-batch-raises-type-error.md)
+- [A late schedule selects groups by position (open)](bugs/late-schedule-by-position.md)
+- [An example batch without masked values hides two warnings (open)](bugs/unmasked-example-hides-microbatch-effect.md)
+- [A loop over the groups of the head's optimizer halts the job (open)](bugs/head-optimizer-loop-halts.md)
+- [A failed poll of 2^32 - 1 becomes a spike (open)](bugs/failed-poll-of-32-bits.md)
+- [A column of zones whose first cells are empty is ignored (open)](bugs/empty-first-zones-are-ignored.md)
+- [The checksums of an attribute become values (open)](bugs/attribute-checksums-become-values.md)
 - [A row of distinct units replaces the header (partly open)](bugs/units-row-replaces-header.md)
 - [A header without three complete rows is not found (partly open)](bugs/header-without-complete-rows.md)
 - [A repeated header hid the rows above it](bugs/repeated-header-hides-rows.md)

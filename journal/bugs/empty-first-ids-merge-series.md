@@ -5,6 +5,6 @@
 - **Cause:** a column without sampled cells counts as numeric, and its words as gaps. No label was kept for the check for hidden ids.
 - **Partial fix:** such a column is also read as a label if it is named like a tag, so that check stops the feed. Labels are in no row checksum and no batch.
 - **Rejected, not tried:** making it an id would rename the series of each running feed whose `tags` column is always empty.
-- **Open:** the file is refused rather than read. An empty cell is no label, so one unnamed and one named interface are still averaged (`test_id_column_that_starts_with_empty_cells_is_refused`, an expected failure). The finder also saw a column of zones ignored if its first cells are empty, and checksums among the values of `band` if it has `800` in one file and `L800` in the next. No fix was tried for these, for lack of time.
+- **Open:** the file is refused rather than read. An empty cell is no label, so one unnamed and one named interface are still averaged (`test_id_column_that_starts_with_empty_cells_is_refused`, an expected failure). The finder also saw an [ignored column of zones](empty-first-zones-are-ignored.md), and [checksums among the values of `band`](attribute-checksums-become-values.md).
 - **Test:** the same test and the next in `tests/forecasting/test_file_layouts.py`.
 - **Cost:** the retained labels of such a column.
