@@ -57,6 +57,16 @@ def test_header_of_a_leading_summary_is_a_title(block):
     assert read_first_cells(text) == ["a", "b", "c"]
 
 
+@pytest.mark.parametrize("block", ["Min,700\nMax,1350\n\n", "Peak,1350\n", "95th,1200\n"])
+def test_leading_statistics_below_the_same_header_are_titles(block):
+    assert read_first_cells(f"time,value\n{block}" + format_blocks([8])) == list(map(format_time, range(8)))
+
+
+def test_row_beside_leading_statistics_is_not_skipped():
+    with pytest.raises(InvalidInputError, match="line 2 may be a row"):
+        read_first_cells(format_blocks([1]) + "Max,7\n" + format_blocks([8], start=1))
+
+
 def read_names(text, legacy_row_count=0):
     reader = RecordReader("a.csv", CsvOptions(), Notices(), None, lambda: None, legacy_row_count)
     assert len(reader.read_records(text.encode(), is_end=True)) == 8

@@ -101,6 +101,48 @@ def test_id_column_that_starts_with_empty_cells_is_refused(tmp_path, names):
         load_series(write_interfaces(tmp_path, names))
 
 
+def write_tags(directory, periods):
+    """`periods` has a tag, a factor of the traffic and a row count for each period."""
+    cells = [(tag, factor) for tag, factor, row_count in periods for _ in range(row_count)]
+    rows = [(format_time(i), "a", factor * compute_traffic(i), tag) for i, (tag, factor) in enumerate(cells)]
+    return write_table(directory / "a.csv", "time,host,traffic,tags", rows)
+
+
+def test_sparse_annotations_are_no_ids(tmp_path):
+    periods = [("", 1, 200), ("maintenance", 0.05, 40), ("", 1, 160), ("incident", 4, 40), ("", 1, 160)]
+    cluster = FakeCluster()
+    for period_count in (3, 5):
+        path = write_tags(tmp_path, periods[:period_count])
+        run_feed(tmp_path, cluster)
+    assert len(cluster.batches) == 20
+    assert [series.slot_count for series in load_series(path)] == [600]
+
+
+@pytest.mark.parametrize(
+    "periods",
+    [
+        [("", 1, 400), ("lan", 0.05, 100), ("wan", 4, 100)],
+        [("lan", 0.05, 100), ("", 1, 100), ("wan", 4, 100)],
+    ],
+)
+def test_consecutive_series_beside_an_unnamed_one_are_refused(tmp_path, periods):
+    path = write_tags(tmp_path, periods)
+    path.write_text(path.read_text().replace("tags", "tags" if periods[0][0] == "" else "circuit_ref"))
+    with pytest.raises(InvalidInputError, match="the level of a series changes with it"):
+        load_series(path)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="two labels in one slot look like ids")
+def test_two_annotations_in_one_slot_are_no_ids(tmp_path):
+    rows = [
+        (format_time(300 * index + 6 * number, 1), "a", compute_traffic(index + number), tag)
+        for index in range(600)
+        for number, tag in enumerate(["timeout", "retry"] if index % 25 == 24 else [""])
+    ]
+    (series,) = load_series(write_table(tmp_path / "a.csv", "time,host,traffic,tags", rows))
+    assert series.slot_count == 600
+
+
 @pytest.mark.parametrize("name", ["", "lan"])
 def test_one_series_whose_id_column_starts_with_empty_cells_is_read(tmp_path, name):
     rows = [(format_time(i), "a", name if i > 9 else "", compute_traffic(i)) for i in range(100)]

@@ -39,6 +39,7 @@ from livestage.forecasting.hidden_ids import (
     has_concurrent_files,
     has_consecutive_series,
     has_recurring_runs,
+    is_annotation,
 )
 from livestage.forecasting.series import Series
 from livestage.forecasting.series_columns import MEASUREMENT_TAG_NAME, Role, choose_series_columns
@@ -378,7 +379,7 @@ class SeriesDataset:
             labels, *measurements = (
                 self.store.sample_column(preview, identifiers, n, True) for n in (name, *values)
             )
-            if has_consecutive_series(labels, measurements):
+            if has_consecutive_series(labels, measurements) and not is_annotation(labels, measurements):
                 id_columns = items[name].id_columns
                 problem = f"column {title!r} is not read as an id, but the level of a series changes with it"
                 raise create_id_error(problem, id_columns, [title], len(identifiers[0]) > len(id_columns))

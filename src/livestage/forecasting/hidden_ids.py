@@ -117,6 +117,20 @@ def has_consecutive_series(column: ColumnSample, measurements: Sequence[ColumnSa
     return any(2 * count >= len(changes) for count in shift_counts)
 
 
+def is_annotation(column: ColumnSample, measurements: Sequence[ColumnSample]) -> bool:
+    """Whether most rows have no label in `column`, and such rows precede each change of the label."""
+    if (runs := find_consecutive_runs(column)) is None:
+        return False
+    for row in runs[0]:
+        id_index = column.id_indices[row]
+        times = np.unique(np.concatenate([item.times[item.id_indices == id_index] for item in measurements]))
+        unlabeled_times = np.setdiff1d(times, column.times[column.id_indices == id_index])
+        has_gap = ((unlabeled_times > column.times[row - 1]) & (unlabeled_times < column.times[row])).any()
+        if not has_gap or 2 * len(unlabeled_times) <= len(times):
+            return False
+    return True
+
+
 def _mark_repeats(files: ColumnSample, measurement: ColumnSample) -> NDArray[np.bool_]:
     """Mark the rows that the next row repeats, or revises in a file that mostly agrees with theirs."""
     id_indices, times, values = measurement

@@ -21,6 +21,9 @@ _TYPE_NAME = re.compile(
     r"decimal|numeric|bool(ean)?",
     re.IGNORECASE,
 )
+_STATISTIC_NAME = re.compile(
+    r"(min(imum)?|max(imum)?|avg|median|peak|current|last|p\d\d|\d\dth( percentile)?):?", re.IGNORECASE
+)
 
 
 def are_units_of(cells: Cells, titles: Cells) -> bool:
@@ -54,6 +57,14 @@ def find_earlier_table(
             if _are_names_of(names, row) and not _is_other_table(names, titles, has_separator):
                 return header_index, row_index
     return None
+
+
+def is_statistic_row(cells: Cells, titles: Cells) -> bool:
+    """Whether `cells` have a label such as `Max` in a column that `titles` name as a time."""
+    return any(
+        _is_time_name(title) and _STATISTIC_NAME.fullmatch(cell)
+        for title, cell in zip(titles, cells, strict=True)
+    )
 
 
 def is_empty_export(records: Sequence[Cells]) -> bool:

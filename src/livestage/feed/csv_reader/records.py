@@ -15,7 +15,12 @@ from livestage.feed.csv_reader import influx
 from livestage.feed.csv_reader.cells import is_missing
 from livestage.feed.csv_reader.numbers import is_number
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name, normalize_percent_name
-from livestage.feed.csv_reader.preamble import are_units_of, find_earlier_table, is_empty_export
+from livestage.feed.csv_reader.preamble import (
+    are_units_of,
+    find_earlier_table,
+    is_empty_export,
+    is_statistic_row,
+)
 from livestage.feed.csv_reader.summaries import SUMMARY_LABEL, RowHistory, SummaryFinder, is_row_count
 from livestage.feed.csv_reader.times import is_date
 from livestage.feed.notices import Notices
@@ -502,6 +507,7 @@ def _is_repeated_header(cells: list[str], records: Sequence[Record]) -> bool:
         ):
             rows = rows[1:] if len(rows) > 1 and _is_units_row(rows[0].cells) else rows
             has_summary = any(SUMMARY_LABEL.fullmatch(next(filter(None, row.cells))) for row in rows)
+            has_summary |= any(is_statistic_row(row.cells, titles) for row in rows)
             has_other_data = any(map(_is_data, set(cells) - set(titles)))
             if _is_header_of(titles, rows) and not (has_summary or has_other_data):
                 return True
