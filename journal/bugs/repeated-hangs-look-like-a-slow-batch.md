@@ -15,7 +15,7 @@
 ## Open: the same call hangs again after its restart
 
 In seed 550029, one call hung twice on one of two holders, with no spare. The second attempt has a timeout of 60 s. If the call hangs
-twice on all holders, it has none. Seed 890218 is such a case: both holders of a stage hung, and the one that restarted hung again.
+twice on all holders, it has none. Seeds 890218 and 5592519 are such cases: both holders of a stage hung, and the one that restarted hung again.
 
 No schedule of timeouts keeps P4 here. A call that needs over 30 s ends only in an attempt of over 30 s, and until it ends, a worker
 observes the same as in a hang. CPU time does not separate the two ([slow-calls.md](../slow-calls.md)). Two concurrent attempts would, but need a
