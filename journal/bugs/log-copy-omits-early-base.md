@@ -4,7 +4,6 @@
 - **Showed as** a copy that could not be replayed, after an update, a trim below step 2,305 and the removal of the old code.
 - **Cause:** such a trim deletes no step, and the copy took the base snapshot only from a log that starts after step 1.
 - **Fix:** the copy has that snapshot too. It is omitted if no coordinator sends an intact one, since the copy then still has every step.
-- **Not changed:** `replay` starts from the oldest version, because it checks the log. Falling back to the snapshot would skip steps whenever a package is missing.
-  The manual said otherwise, and now names `--from-snapshot`.
-- **Test:** `test_copy_from_step_1_has_the_base_snapshot_if_it_is_intact`.
-- **Cost:** one more snapshot in such a copy.
+  `replay` started at step 1 if the log had it. It now starts from the base snapshot, as the manual says, unless `--until-step` precedes that.
+- **Tests:** `test_copy_from_step_1_has_the_base_snapshot_if_it_is_intact` and `test_trim_that_deleted_no_step_starts_the_replay_from_its_base_snapshot`.
+- **Cost:** one more snapshot in such a copy. Its steps before the snapshot are recomputed only with `--until-step`, or once the snapshot is deleted from the copy.

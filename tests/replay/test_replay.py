@@ -194,6 +194,17 @@ def test_trimmed_log_starts_from_its_base_snapshot(tmp_path):
     assert result.images[0].data == pipeline.executors[0].capture().data
 
 
+@pytest.mark.parametrize(("until_step", "origin_step"), [(None, 2), (2, 2), (1, 0)])
+def test_trim_that_deleted_no_step_starts_the_replay_from_its_base_snapshot(
+    history, tmp_path, until_step, origin_step
+):
+    log = shutil.copytree(history.log, tmp_path / "log")
+    shutil.copyfile(history.directory / "2.full", log / BASE_SNAPSHOT_FILE)
+    result = replay_log(log, tmp_path / "out", until_step, core_count=2)
+    assert result.origin_step == origin_step
+    assert (tmp_path / "out").read_bytes() == (history.directory / f"{result.step}.weights").read_bytes()
+
+
 @pytest.mark.parametrize("kind", ["weights", "full"])
 def test_successor_log_replays_from_its_own_initial_snapshot(history, tmp_path, kind):
     initial = shutil.copy(history.directory / f"6.{kind}", tmp_path / "initial")

@@ -38,10 +38,13 @@ class Origin:
         return relocate_initial_snapshot(manifest, None if self.step else self.snapshot)
 
 
-def choose_origin(log: LogReader, log_directory: Path, from_snapshot: Path | None) -> Origin:
-    """Return `from_snapshot`'s version or, by default, the oldest version that is available."""
+def choose_origin(log: LogReader, log_directory: Path, from_snapshot: Path | None, last_step: int) -> Origin:
+    """Return `from_snapshot`'s version, else the base snapshot's, or step 0 for a `last_step` before that."""
     if from_snapshot is not None:
         return _identify_snapshot(log, from_snapshot)
+    base = _identify_snapshot(log, log_directory / BASE_SNAPSHOT_FILE) if log.has_base_snapshot else None
+    if base is not None and base.step <= last_step:
+        return base
     initial_snapshot = log.manifest.config.initial_snapshot
     if log.first_step == 1:
         if initial_snapshot is None:
@@ -49,8 +52,8 @@ def choose_origin(log: LogReader, log_directory: Path, from_snapshot: Path | Non
         for path in (log_directory / INITIAL_SNAPSHOT_FILE, Path(initial_snapshot)):
             if path.is_file():
                 return Origin(0, path)
-    if log.has_base_snapshot:
-        return _identify_snapshot(log, log_directory / BASE_SNAPSHOT_FILE)
+    if base is not None:
+        return base
     missing = BASE_SNAPSHOT_FILE if log.first_step > 1 else f"{INITIAL_SNAPSHOT_FILE} ({initial_snapshot!r})"
     raise InvalidInputError(
         f"the log starts at step {log.first_step} and lacks {missing}; pass a snapshot with --from-snapshot"

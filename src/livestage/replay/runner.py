@@ -81,7 +81,7 @@ def _restore_snapshot(log_directory: Path, step: int | None, snapshot: Path | No
     if step is None or snapshot is None:
         return None
     log = LogReader.open_directory(Path(log_directory))
-    origin = choose_origin(log, Path(log_directory), Path(snapshot))
+    origin = choose_origin(log, Path(log_directory), Path(snapshot), step)
     if not origin.step < step <= log.last_step:
         return None
     record = log.read_record(step)
@@ -121,8 +121,9 @@ def replay_states(
     """
     log_directory = Path(log_directory)
     log = LogReader.open_directory(log_directory)
-    origin = choose_origin(log, log_directory, None if from_snapshot is None else Path(from_snapshot))
     last_step = log.last_step if until_step is None else until_step
+    snapshot = None if from_snapshot is None else Path(from_snapshot)
+    origin = choose_origin(log, log_directory, snapshot, last_step)
     if not origin.step <= last_step <= log.last_step:
         raise InvalidInputError(f"until_step is {last_step}; expected {origin.step} to {log.last_step}")
     core_count = count_usable_cores() if core_count is None else core_count
