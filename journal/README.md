@@ -493,7 +493,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A loop with `enumerate` set the rate of the last stage only](bugs/enumerated-groups-escape-rate-guard.md)
 - [Freezing part of a stage deleted its Adam moments](bugs/freezing-deletes-adam-moments.md)
 - [A frozen stage's optimizer counted no steps (partly open)](bugs/frozen-optimizer-never-steps.md)
-- [A new `defaultdict` in a later step halts the job (open)](bugs/new-defaultdict-halts-job.md)
+- [A new `defaultdict` in a later step halted the job (partly open)](bugs/new-defaultdict-halts-job.md)
 - [`group.update` in the loss set the rate of the last stage only](bugs/group-update-escapes-rate-guard.md)
 - [`forecast` failed for one series if the model used `squeeze()`](bugs/forecast-of-one-row-fails.md)
 - [Gradient accumulation through `zero_grad` dropped batches](bugs/optimizer-zero-grad-ignored.md)

@@ -4,7 +4,7 @@ A scalar stands for itself. Any other value is a list that starts with a type ta
 """
 
 import datetime
-from collections import Counter, OrderedDict, deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, NoReturn
 
@@ -23,7 +23,8 @@ DISCARDED: Any = object()
 
 _MUTABLE_TYPES = {kind.__name__: kind for kind in (list, set, dict, OrderedDict, Counter)}
 _IMMUTABLE_TYPES = {kind.__name__: kind for kind in (tuple, frozenset, torch.Size)}
-_SHAREABLE_TYPES = frozenset({*_MUTABLE_TYPES.values(), deque, torch.Tensor, np.ndarray})
+_DEFAULT_FACTORIES = {kind.__name__: kind for kind in (int, float, list, set, dict)}
+_SHAREABLE_TYPES = frozenset({*_MUTABLE_TYPES.values(), deque, defaultdict, torch.Tensor, np.ndarray})
 
 
 class UnsupportedValueError(Exception):
@@ -87,9 +88,10 @@ def encode_attribute(
     tensors: list[torch.Tensor],
     has_canonical_nans: bool = False,
     identities: Identities = _NO_IDENTITIES,
+    allows_defaultdict: bool = True,
 ) -> Any:
     """Return the data of `value`, and append the bytes of its arrays to `tensors`."""
-    data = _encode_content(value, graph, tensors, has_canonical_nans, identities)
+    data = _encode_content(value, graph, tensors, has_canonical_nans, identities, allows_defaultdict)
     # Each reference has the whole content, because a revision may keep only some attributes.
     return ["shared", identities.labels[id(value)], data] if id(value) in identities.labels else data
 
@@ -100,6 +102,7 @@ def _encode_content(
     tensors: list[torch.Tensor],
     has_canonical_nans: bool,
     identities: Identities,
+    allows_defaultdict: bool,
 ) -> Any:
     kind: type = type(value)
     if kind in (type(None), bool, int, float, str) or isinstance(value, np.floating | np.integer | np.bool_):
@@ -128,11 +131,16 @@ def _encode_content(
             value = np.where(np.isnan(value), np.nan, value).astype(value.dtype)
         tensors.append(torch.from_numpy(np.frombuffer(value.tobytes(), np.uint8).copy()))
         return ["array", len(tensors) - 1, value.dtype.str, list(value.shape)]
-    if kind is deque or kind in (*_MUTABLE_TYPES.values(), *_IMMUTABLE_TYPES.values()):
+    is_defaultdict = (
+        allows_defaultdict and kind is defaultdict and value.default_factory in _DEFAULT_FACTORIES.values()
+    )
+    if is_defaultdict or kind is deque or kind in (*_MUTABLE_TYPES.values(), *_IMMUTABLE_TYPES.values()):
         items = [
-            encode_attribute(item, graph, tensors, has_canonical_nans, identities)
+            encode_attribute(item, graph, tensors, has_canonical_nans, identities, allows_defaultdict)
             for item in list_items(value)
         ]
+        if is_defaultdict:
+            return ["defaultdict", items, value.default_factory.__name__]
         return ["deque", items, value.maxlen] if kind is deque else [kind.__name__, items]
     raise UnsupportedValueError(kind.__name__)
 
@@ -175,7 +183,10 @@ def decode_attribute(
             items = [decode_attribute(item, graph, tensors, shared) for item in encoded_items]
             if name in _IMMUTABLE_TYPES:
                 return _IMMUTABLE_TYPES[name](items)
-            container: Any = deque(maxlen=options[0]) if name == "deque" else _MUTABLE_TYPES[name]()
+            if name == "defaultdict":
+                container: Any = defaultdict(_DEFAULT_FACTORIES[options[0]])
+            else:
+                container = deque(maxlen=options[0]) if name == "deque" else _MUTABLE_TYPES[name]()
             fill_container(container, items)
             return container
     return data

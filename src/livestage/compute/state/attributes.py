@@ -182,6 +182,8 @@ class AttributeState:
                     tensors,
                     has_canonical_nans,
                     identities,
+                    # Any other one is discarded, as in the steps that earlier releases logged.
+                    allows_defaultdict=is_input and self._can_store_defaultdict(change),
                 )
             except UnsupportedValueError as error:
                 if is_input:
@@ -200,6 +202,14 @@ class AttributeState:
                 data = encode_attribute(WriteOnlyList(change.path), self.graph, tensors)
                 values += [[path, name, data] for path, name in self._find_list_references(change)]
         return StoredAttributes(values, tensors, frozenset(input_paths))
+
+    def _can_store_defaultdict(self, change: Change) -> bool:
+        """An optimizer's `state` and a scheduler's values are also stored and restored by other means."""
+        return not (
+            self._module_state is None
+            or change.path.startswith(("optimizer", *SCHEDULE_ROOTS))
+            or isinstance(change.node.target, torch.optim.Optimizer)
+        )
 
     def _list_unchanged_references(self, buffer_ids: set[int], changes: list[Change]) -> list[Change]:
         changed = {(change.node, change.name) for change in changes}

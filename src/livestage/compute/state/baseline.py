@@ -200,7 +200,8 @@ class InitialValues:
             return kind  # Its path depends on the split.
         tensors: list[torch.Tensor] = []
         try:
-            text = encode_values({"value": encode_attribute(content, self._graph, tensors)})
+            data = encode_attribute(content, self._graph, tensors, allows_defaultdict=False)
+            text = encode_values({"value": data})
         except UnsupportedValueError:
             return kind
         return compute_stream_digest([text.encode(), *map(read_tensor_bytes, tensors)]).hex()
