@@ -88,6 +88,27 @@ def test_row_of_distinct_units_is_no_header(units):
     assert read_names(format_blocks([8], f"time,value\n{units}")) == ["time", "value"]
 
 
+def test_line_below_repeated_group_titles_is_the_header():
+    text = "Time,eth0,eth0\nUTC,bytes,packets\n" + "".join(f"{format_time(i)},{i},{i}\n" for i in range(8))
+    assert read_names(text) == ["utc", "bytes", "packets"]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "interval_start",
+        "period",
+        pytest.param(
+            "zeit",
+            marks=pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it may be a stray line"),
+        ),
+    ],
+)
+@pytest.mark.parametrize("title", ["Generated,Rows\n2024-06-15 10:00,8", "Time,Rows\n2024-06-15 10:00,8\n"])
+def test_parameters_with_the_types_of_the_data_are_skipped(title, name):
+    assert read_names(format_blocks([8], f"{title}\n{name},value")) == [name, "value"]
+
+
 def test_file_that_a_release_has_counted_keeps_its_column_names():
     assert read_names(format_blocks([8], "time,value\nUTC,ms"), legacy_row_count=3) == ["utc", "ms"]
 

@@ -15,6 +15,7 @@ Cells = Sequence[str]
 _TIME_UNIT = re.compile(
     r"utc|gmt|local|[mun]?s|secs?|seconds|iso ?-?8601|(yyyy|dd|mm|hh)[-/.:][-/.: ymdhst]+", re.IGNORECASE
 )
+_TIME_WORD = re.compile(r"(^|_)(time|timestamp|date|period|interval|hour|day|week|month)($|_)")
 _BRACKETED_UNIT = re.compile(r"-?|[(\[]\D*[)\]]")
 _TYPE_NAME = re.compile(
     r"date(time(64)?)?|timestamp|str(ing)?|text|varchar|(u?int|float)\d*|integer|bigint|long|double|real|"
@@ -34,7 +35,7 @@ def are_units_of(cells: Cells, titles: Cells) -> bool:
     if len(cells) != len(titles) or not all(titles) or any(_classify_cell(t) != "text" for t in titles):
         return False
     time_indices = [index for index, title in enumerate(titles) if _is_time_name(title)]
-    if not time_indices or len(cells) < 2:
+    if not time_indices or len(cells) < 2 or len(set(map(normalize_name, titles))) < len(titles):
         return False
     if all(map(_TYPE_NAME.fullmatch, cells)):
         return True
@@ -91,6 +92,8 @@ def _is_other_table(names: Cells, titles: Cells, has_separator: bool) -> bool:
     names, titles = list(map(normalize_name, names)), list(map(normalize_name, titles))
     if time_names := set(filter(_is_time_name, titles)):
         return time_names.isdisjoint(names) or (has_separator and names != titles)
+    if any(map(_TIME_WORD.search, titles)) and names != titles:
+        return has_separator or not any(_is_time_name(name) or _TIME_WORD.search(name) for name in names)
     return has_separator and names != titles and not any(map(_is_time_name, names))
 
 
