@@ -699,6 +699,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A column of zones whose first cells are empty is ignored (open)](bugs/empty-first-zones-are-ignored.md)
 - [The checksums of an attribute become values (open)](bugs/attribute-checksums-become-values.md)
 - [A row of distinct units replaces the header (partly open)](bugs/units-row-replaces-header.md)
+- [An upgraded feed stops at a growing file with a header above each row (open)](bugs/upgrade-with-header-above-each-row.md)
 - [A header without three complete rows is not found (partly open)](bugs/header-without-complete-rows.md)
 - [A repeated header hid the rows above it](bugs/repeated-header-hides-rows.md)
 - [Seconds with an interval of 61 s were read as months](bugs/seconds-read-as-months.md)

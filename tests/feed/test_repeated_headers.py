@@ -2,7 +2,8 @@
 
 import pytest
 
-from livestage.feed import sources
+from livestage.feed import read_log, sources
+from livestage.feed.csv_reader import records
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.csv_reader.records import RecordReader
 from livestage.feed.notices import Notices
@@ -43,6 +44,32 @@ def test_feed_of_a_file_that_gains_a_header_with_each_row_has_each_row_once(tmp_
 
 def test_rows_that_a_release_has_counted_keep_their_start():
     assert read_first_cells(format_blocks([1, 3]), legacy_row_count=3) == list(map(format_time, (1, 2, 3)))
+
+
+@pytest.mark.parametrize(
+    "later_row_counts",
+    [
+        [],
+        pytest.param(
+            [1] * 6,
+            marks=pytest.mark.xfail(
+                strict=True, raises=sources.SourceChangedError, reason="the legacy start is the last row"
+            ),
+        ),
+    ],
+)
+def test_upgraded_feed_of_a_header_above_each_row_continues(tmp_path, monkeypatch, later_row_counts):
+    path, cluster = tmp_path / "a.csv", FakeCluster()
+    path.write_text(format_blocks([1] * 8))
+    with monkeypatch.context() as patch:
+        patch.setattr(read_log, "READ_LOG_FORMAT_VERSION", read_log.MAX_LEGACY_VERSION)
+        patch.setattr(records, "_is_repeated_header", lambda *_: False)
+        patch.setattr(RecordReader, "_check_preamble", lambda *_: None)
+        feed_source(sources.FileSource(path), cluster, [tmp_path / "log"], rows_per_batch=1)
+    # Other line terminators force a new parse, as the read logs of 88917a0 and ac6e081 do.
+    path.write_text(format_blocks([1] * 8 + later_row_counts), newline="\r\n")
+    feed_source(sources.FileSource(path), cluster, [tmp_path / "log"], rows_per_batch=1)
+    assert cluster.list_values() == list(range(7, 8 + len(later_row_counts)))
 
 
 def test_repeated_row_of_units_is_refused(tmp_path):
