@@ -14,7 +14,7 @@
 
 ## Open: the same call hangs again after its restart
 
-In seed 550029, one call hung twice on one of two holders, with no spare. The second attempt has a timeout of 60 s. If the call hangs
+In seeds 550029 and 5893011, one call hung twice on one of two holders, with no spare. The second attempt has a timeout of 60 s. If the call hangs
 twice on all holders, it has none. Seeds 890218 and 5592519 are such cases: both holders of a stage hung, and the one that restarted hung again.
 
 No schedule of timeouts keeps P4 here. A call that needs over 30 s ends only in an attempt of over 30 s, and until it ends, a worker
