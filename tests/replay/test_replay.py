@@ -205,6 +205,16 @@ def test_trim_that_deleted_no_step_starts_the_replay_from_its_base_snapshot(
     assert (tmp_path / "out").read_bytes() == (history.directory / f"{result.step}.weights").read_bytes()
 
 
+@pytest.mark.parametrize("offset", [9, -1])
+def test_log_with_every_step_replays_without_its_damaged_base_snapshot(history, tmp_path, offset):
+    log = shutil.copytree(history.log, tmp_path / "log")
+    content = bytearray((history.directory / "2.full").read_bytes())
+    content[offset] ^= 0xFF
+    (log / BASE_SNAPSHOT_FILE).write_bytes(content)
+    assert replay_log(log, tmp_path / "out", core_count=2).origin_step == 0
+    assert (tmp_path / "out").read_bytes() == (history.directory / "8.weights").read_bytes()
+
+
 @pytest.mark.parametrize("kind", ["weights", "full"])
 def test_successor_log_replays_from_its_own_initial_snapshot(history, tmp_path, kind):
     initial = shutil.copy(history.directory / f"6.{kind}", tmp_path / "initial")

@@ -1,16 +1,18 @@
 """The choice of the version from which a replay starts."""
 
+import contextlib
 from dataclasses import dataclass
 from pathlib import Path
 
 from livestage.compute.manifest import load_initial_state, relocate_initial_snapshot
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import Revision
 from livestage.protocol.revisions import apply_revision
 from livestage.protocol.state import StageExecutor
 from livestage.replay.verification import ReplayMismatchError
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LogReader
+from livestage.storage.snapshot_check import verify_snapshot
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
 
 
@@ -42,18 +44,20 @@ def choose_origin(log: LogReader, log_directory: Path, from_snapshot: Path | Non
     """Return `from_snapshot`'s version, else the base snapshot's, or step 0 for a `last_step` before that."""
     if from_snapshot is not None:
         return _identify_snapshot(log, from_snapshot)
-    base = _identify_snapshot(log, log_directory / BASE_SNAPSHOT_FILE) if log.has_base_snapshot else None
-    if base is not None and base.step <= last_step:
-        return base
+    base_path = log_directory / BASE_SNAPSHOT_FILE
     initial_snapshot = log.manifest.config.initial_snapshot
     if log.first_step == 1:
+        with contextlib.suppress(LivestageError, OSError):  # This log also replays without a base snapshot.
+            if log.has_base_snapshot and (base := _identify_snapshot(log, base_path)).step <= last_step:
+                verify_snapshot(base_path)
+                return base
         if initial_snapshot is None:
             return Origin(0, None)
         for path in (log_directory / INITIAL_SNAPSHOT_FILE, Path(initial_snapshot)):
             if path.is_file():
                 return Origin(0, path)
-    if base is not None:
-        return base
+    if log.has_base_snapshot:
+        return _identify_snapshot(log, base_path)
     missing = BASE_SNAPSHOT_FILE if log.first_step > 1 else f"{INITIAL_SNAPSHOT_FILE} ({initial_snapshot!r})"
     raise InvalidInputError(
         f"the log starts at step {log.first_step} and lacks {missing}; pass a snapshot with --from-snapshot"
