@@ -6,3 +6,4 @@
 - **Fix:** each check also reads the leader's status, and fails for a coordinator or a stage's member that the file lacks. `--skip` accepts those names.
 - **Test:** `test_renewal_waits_for_servers_of_the_job_that_left_the_fleet_file`. On real processes, the second run then exited with 1, and the job kept training.
 - **Cost:** one request, or 10 s if coordinators answer and none leads. The renewal then continues without this check, since it must work after the expiry.
+- The first fix [missed a leader](renew-misses-unlisted-leader.md) that the file lacks.

@@ -150,25 +150,41 @@ def test_history_lists_a_coordinator_that_the_leader_does_not_name(tmp_path):
         assert [item["coordinator"] for item in read_json("history", "show", cluster=cluster)] == names
 
 
+def run_renewal(directory, *skipped_names):
+    """Return the result once every listed server has loaded its files."""
+    result = Renewal(directory).run_next_step(skipped_names, False)
+    return all("not in the fleet file" in item.description for item in result.blocking) and result
+
+
 @pytest.mark.cluster
 def test_renewal_waits_for_servers_of_the_job_that_left_the_fleet_file(tmp_path):
-    def run_renewal(*skipped_names):
-        """Return the result once every listed server has loaded its files."""
-        result = Renewal(tmp_path).run_next_step(skipped_names, False)
-        return all("not in the fleet file" in item.description for item in result.blocking) and result
-
     with LocalCluster(tmp_path, create_job(), 2, coordinator_count=3, store="sqlite") as cluster:
         cluster.wait_for_holders()
         fleet = load_config(tmp_path / FLEET_NAME, FleetConfig)
-        names = {fleet.workers[-1].name, fleet.coordinators[-1].name}
-        update_fleet(
-            tmp_path, replace(fleet, workers=fleet.workers[:-1], coordinators=fleet.coordinators[:-1])
-        )
-        assert run_renewal().step is Step.TRUST
-        result = cluster.wait_until(run_renewal)
+        follower = min(set(cluster.coordinator_names) - {cluster.get_leader()})
+        names = {fleet.workers[-1].name, follower}
+        coordinators = tuple(item for item in fleet.coordinators if item.name != follower)
+        update_fleet(tmp_path, replace(fleet, workers=fleet.workers[:-1], coordinators=coordinators))
+        assert run_renewal(tmp_path).step is Step.TRUST
+        result = cluster.wait_until(lambda: run_renewal(tmp_path))
         assert (result.step, {item.credential.name for item in result.blocking}) == (Step.TRUST, names)
-        result = run_renewal(*names)
+        result = run_renewal(tmp_path, *names)
         assert (result.step, {item.credential.name for item in result.skipped}) == (Step.ISSUE, names)
+
+
+@pytest.mark.cluster
+def test_renewal_waits_for_a_leader_that_left_the_fleet_file(tmp_path, monkeypatch):
+    with LocalCluster(tmp_path, create_job(), 2, coordinator_count=3, store="sqlite") as cluster:
+        cluster.wait_for_holders()
+        fleet, leader = load_config(tmp_path / FLEET_NAME, FleetConfig), cluster.client.get_status().leader
+        followers = tuple(item for item in fleet.coordinators if item.name != leader)
+        update_fleet(tmp_path, replace(fleet, coordinators=followers))
+        monkeypatch.setattr("livestage.provisioning.renewal._STATUS_TIMEOUT_S", 2.0)
+        assert run_renewal(tmp_path).step is Step.TRUST
+        result = cluster.wait_until(lambda: run_renewal(tmp_path))
+        assert (result.step, [item.credential.name for item in result.blocking]) == (Step.TRUST, [leader])
+        result = run_renewal(tmp_path, leader)
+        assert (result.step, [item.credential.name for item in result.skipped]) == (Step.ISSUE, [leader])
 
 
 @pytest.mark.cluster

@@ -305,11 +305,12 @@ class ApiClient:
 
     def get_coordinator_set(self, coordinator: str, timeout_s: float | None) -> CoordinatorSet:
         """Return the job's coordinators as `coordinator` knows them."""
+        return self.get_leader_response(coordinator, timeout_s).coordinators
+
+    def get_leader_response(self, coordinator: str, timeout_s: float | None) -> api.LeaderResponse:
+        """Return what `coordinator`, which can be a follower, knows of the leader."""
         deadline = compute_deadline(timeout_s)
-        response = self._call(
-            "GET", "/v1/leader", api.LeaderResponse, deadline=deadline, coordinator=coordinator
-        )
-        return response.coordinators
+        return self._call("GET", "/v1/leader", api.LeaderResponse, deadline=deadline, coordinator=coordinator)
 
     def override_start(self, coordinator: str) -> HistorySummary:
         """Have `coordinator` count without the workers that it waits for, as `livestage start` does."""

@@ -13,6 +13,7 @@ import ssl
 import tempfile
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -29,7 +30,7 @@ from livestage.provisioning.credentials import (
 from livestage.provisioning.fleet import load_applied_fleet, sync_directories
 from livestage.provisioning.fleet_config import join_address
 from livestage.provisioning.obsolete_keys import record_key_ids
-from livestage.provisioning.probe import PROBE_NAME, create_probe_context, probe_server
+from livestage.provisioning.probe import PROBE_NAME, PROBE_TIMEOUT_S, create_probe_context, probe_server
 from livestage.storage.files import LocalFileSystem, lock_directory, write_file_atomically
 from livestage.transport.certificates import (
     AUTHORITY_CERTIFICATE_NAME,
@@ -42,6 +43,13 @@ _STEP_PATH = f"{AUTHORITY_DIRECTORY}/renewal/step"
 _PROBE_THREAD_COUNT = 64
 _STATUS_TIMEOUT_S = 10.0
 """Covers an election after the restart of an etcd member."""
+_UNLISTED_DESCRIPTIONS = {
+    role: f"is still a {duty}, but is not in the fleet file and gets no new files: {advice}"
+    for role, duty, advice in (
+        (CertificateRole.WORKER, "member of a stage", "drain it, or add it again"),
+        (CertificateRole.COORDINATOR, "coordinator", "run `change-coordinators`"),
+    )
+}
 
 
 class Step(enum.IntEnum):
@@ -179,43 +187,57 @@ class Renewal:
     def _find_unlisted_servers(self, probe_problems: Collection[ServerProblem]) -> list[ServerProblem]:
         """Return the job's stage members and coordinators that the fleet file lacks. They get no files."""
         failed = {problem.credential for problem in probe_problems}
-        has_coordinator = any(
-            item.role is CertificateRole.COORDINATOR and item not in failed for item in self._credentials
-        )
-        if not has_coordinator or (status := self._fetch_status()) is None:
+        coordinator_names = [
+            item.name
+            for item in self._credentials
+            if item.role is CertificateRole.COORDINATOR and item not in failed
+        ]
+        if not coordinator_names:
             return []
         listed = {(item.name, item.role) for item in self._credentials}
-        workers = [worker for worker in status.workers if worker.stage is not None]
         return [
             ServerProblem(
-                Credential(server.name, role, self._directory / "nodes" / server.name),
-                f"is still a {duty}, but is not in the fleet file and gets no new files: {advice}",
-                is_unreachable=not server.is_live,
+                Credential(name, role, self._directory / "nodes" / name),
+                _UNLISTED_DESCRIPTIONS[role],
+                is_unreachable=not is_live,
             )
-            for role, servers, duty, advice in (
-                (CertificateRole.WORKER, workers, "member of a stage", "drain it, or add it again"),
-                (
-                    CertificateRole.COORDINATOR,
-                    status.coordinators,
-                    "coordinator",
-                    "run `change-coordinators`",
-                ),
-            )
-            for server in servers
-            if (server.name, role) not in listed and not server.is_revoked
+            for (name, role), is_live in self._fetch_servers(coordinator_names).items()
+            if (name, role) not in listed
         ]
 
-    def _fetch_status(self) -> ClusterStatus | None:
-        """Return `None` without a leader. A renewal must work then too, as after the expiry."""
+    def _fetch_servers(self, coordinator_names: Collection[str]) -> dict[tuple[str, CertificateRole], bool]:
+        """Return whether each stage member and coordinator is live.
+
+        Without the leader's status, return only the leaders that `coordinator_names` name: a leader that the
+        fleet file lacks has no known address. A renewal must also work without a leader, as after the expiry.
+        """
         authority = CertificateAuthority.load(self._directory / AUTHORITY_DIRECTORY)
         endpoints = tuple(coordinator.get_endpoint() for coordinator in self.fleet.coordinators)
-        with tempfile.TemporaryDirectory() as directory:
-            try:
-                tls = authority.issue_certificate(PROBE_NAME, CertificateRole.OPERATOR, Path(directory))
-                with ApiClient(ClientConfig(tls=tls, coordinators=endpoints), _STATUS_TIMEOUT_S) as client:
-                    return client.get_status()
-            except LivestageError:
-                return None
+        servers: dict[tuple[str, CertificateRole], bool] = {}
+        with tempfile.TemporaryDirectory() as directory, suppress(LivestageError):
+            tls = authority.issue_certificate(PROBE_NAME, CertificateRole.OPERATOR, Path(directory))
+            with ApiClient(ClientConfig(tls=tls, coordinators=endpoints), _STATUS_TIMEOUT_S) as client:
+                with suppress(LivestageError):
+                    return _select_servers(client.get_status())
+                for name in coordinator_names:
+                    with suppress(LivestageError):
+                        if leader := client.get_leader_response(name, PROBE_TIMEOUT_S).leader:
+                            servers[leader, CertificateRole.COORDINATOR] = True
+        return servers
+
+
+def _select_servers(status: ClusterStatus) -> dict[tuple[str, CertificateRole], bool]:
+    """Return whether each stage member and coordinator that is not revoked is live."""
+    workers = [worker for worker in status.workers if worker.stage is not None]
+    return {
+        (server.name, role): server.is_live
+        for role, servers in (
+            (CertificateRole.WORKER, workers),
+            (CertificateRole.COORDINATOR, status.coordinators),
+        )
+        for server in servers
+        if not server.is_revoked
+    }
 
 
 class _ServerCheck:
