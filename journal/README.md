@@ -736,6 +736,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The mirror silently kept an unreadable block](bugs/mirror-keeps-unreadable-block.md)
 - [`log verify` passed a base snapshot with a damaged header](bugs/log-verify-skips-unreadable-base.md)
 - [`renew` disconnected holders that had left the fleet file](bugs/renew-disconnects-unlisted-servers.md)
+- [`renew` missed a leader that had left the fleet file](bugs/renew-misses-unlisted-leader.md)
 - [An unconfirmed `log copy` wrote to the parent of a mount point](bugs/unconfirmed-copy-in-parent-directory.md)
 - [A returning etcd member stops a majority from old images (open)](bugs/etcd-member-returns-after-restore.md)
 - [A bad sector in a snapshot's header killed a coordinator](bugs/bad-sector-in-snapshot-header.md)
@@ -743,6 +744,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A trimmed step was reported as invalid input](bugs/trimmed-step-reported-as-invalid.md)
 - [An undone move reset the operator's etcd settings](bugs/undone-move-resets-etcd-settings.md)
 - [A failed `log trim` denied a snapshot that it had stored](bugs/failed-trim-denies-its-effect.md)
+- [A failed `log trim` excludes rollbacks (open)](bugs/failed-trim-excludes-rollbacks.md)
 - [A repeated `update` did not wait for the new revision's checkpoints](bugs/repeated-update-does-not-wait.md)
 - [`history show` missed a coordinator that the leader does not name](bugs/history-show-follows-leaders-set.md)
 - [A spare's hung disk leaves a halted job without a leader (open)](bugs/hung-spare-blocks-halted-job.md)

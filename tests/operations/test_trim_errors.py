@@ -10,7 +10,11 @@ from aiohttp.test_utils import make_mocked_request
 
 from livestage.coordinator.api import log_routes
 from livestage.coordinator.errors import UnavailableError
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.storage.log_format import BASE_SNAPSHOT_FILE, LOG_DIRECTORY
+from livestage.testbed.cluster import LocalCluster
+from tests.commands import run_command
+from tests.operations.helpers import commit_batches, create_job
 
 
 def test_trim_on_a_read_only_disk_names_the_error(tmp_path):
@@ -35,3 +39,28 @@ def test_trim_that_fails_after_its_check_does_not_deny_its_effect(tmp_path):
         pytest.raises(UnavailableError, match=r"can still take effect: .*Input/output error"),
     ):
         asyncio.run(routes._trim_log(make_mocked_request("PUT", "/v1/log/base?step=1")))
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the log was trimmed up to step 3"),
+    reason="the leader keeps the `base_step` of a trim that failed",
+)
+def test_rollback_passes_the_step_of_a_failed_trim(tmp_path):
+    with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
+        commit_batches(cluster.client, 3)
+        cluster.client.export_snapshot(snapshot := tmp_path / "full.safetensors", full_state=True)
+        base_path = cluster.get_data_directory(cluster.get_leader()) / LOG_DIRECTORY / BASE_SNAPSHOT_FILE
+        base_path.mkdir()  # The rename of the upload fails with `EISDIR`.
+
+        def try_trim():
+            with cluster.create_client(2.0) as client, pytest.raises(LivestageError) as error:
+                client.trim_log(snapshot)
+            return "Is a directory" in str(error.value)
+
+        cluster.wait_until(try_trim)
+        base_path.rmdir()
+        info = cluster.client.get_log_info()
+        assert (info.first_step, info.base_step) == (1, None)
+        run_command("rollback", "--to-step", 1, "--yes", cluster=cluster)
