@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.model import split_sequential
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import LegacyRevision
 from tests.compute.components import Dense
 from tests.compute.composed import assert_restarts_keep_the_bits, start_pipeline
@@ -167,5 +168,31 @@ def test_unfrozen_layer_continues_as_in_pytorch(tmp_path, model, history):
     assert restarted.capture().descriptor == expected
     update_pipeline(pipeline, 2, is_frozen=False)
     plain.module[0].requires_grad_(True)
+    run_steps(FIRST_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
+
+
+class OwnSplitAdamModel(AdamModel):
+    def build_stage(self, stage, stage_count):
+        return super().build_stage(0, 1)[stage : stage + 1 + (stage_count == 1)]
+
+
+class FilteredOwnSplitAdamModel(FilteredAdamModel, OwnSplitAdamModel):
+    pass
+
+
+_NO_OPTIMIZER = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the stage has no optimizer")
+
+
+@pytest.mark.parametrize(
+    "model", [OwnSplitAdamModel, pytest.param(FilteredOwnSplitAdamModel, marks=_NO_OPTIMIZER)]
+)
+def test_update_freezes_a_whole_stage(tmp_path, model):
+    pipeline = LocalPipeline(create_configured_job(model, 2, False, is_frozen=False, weighs_loss=False))
+    plain = PlainTraining(pipeline.job, pipeline.load_weights(tmp_path))
+    for number, is_frozen in enumerate((True, False), 1):
+        run_steps(FIRST_BATCHES, pipeline, plain)
+        update_pipeline(pipeline, number, is_frozen=is_frozen)
+        plain.module[0].requires_grad_(not is_frozen)
     run_steps(FIRST_BATCHES, pipeline, plain)
     plain.assert_same_weights(pipeline, tmp_path)
