@@ -413,7 +413,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An update that replaced the old code lost a stage at a restart](bugs/restart-after-in-place-update-loses-stage.md)
 - [An update that turned on `amsgrad` halted the job](bugs/new-optimizer-setting-halts-job.md)
 - [`update` cannot turn off `amsgrad` (open)](bugs/update-cannot-turn-off-amsgrad.md)
-- [`update` cannot freeze a whole stage (open)](bugs/update-cannot-freeze-whole-stage.md)
+- [`update` cannot freeze a whole stage (partly open)](bugs/update-cannot-freeze-whole-stage.md)
 - [An update to a new model class made the feed discard rows](bugs/feed-rejects-rows-for-new-model.md)
 - [An upgrade changed weights that NumPy had drawn](bugs/upgrade-changes-import-seeded-weights.md)
 - [An upgrade halted an optimizer with a named tuple](bugs/upgrade-refuses-named-tuple.md)

@@ -10,5 +10,5 @@
 | Still open | Why |
 |---|---|
 | `step` fails or returns without a gradient before it counts, such as one that first stacks the gradients' norms | Tried: the call does not correct it. It would need the other stages' gradients |
-| `create_optimizer` omits frozen parameters, and `build_stage` splits the model itself | The stage has no optimizer. Keeping an empty one, as for `ReduceLROnPlateau`, was not attempted |
+| `create_optimizer` omits frozen parameters, and `build_stage` splits the model itself | The stage has no optimizer. [Fixed with `build_version`](update-cannot-freeze-whole-stage.md), so open only for jobs that an earlier release started |
 | An earlier release ran the frozen steps | The stage had no optimizer then, and counts from the upgrade. Not attempted |

@@ -92,8 +92,8 @@ _OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fr
 @pytest.mark.parametrize(
     "kind",
     [
-        *("plain", "wrapper", "filtered", "late_norm"),
-        *(pytest.param(kind, marks=_OPEN_BUG) for kind in ("early_norm", "own_split", "upgrade")),
+        *("plain", "wrapper", "filtered", "late_norm", "own_split"),
+        *(pytest.param(kind, marks=_OPEN_BUG) for kind in ("early_norm", "upgrade")),
     ],
 )
 def test_unfrozen_stage_continues_the_schedule_of_its_optimizer(tmp_path, kind):
@@ -112,7 +112,7 @@ def test_unfrozen_stage_continues_the_schedule_of_its_optimizer(tmp_path, kind):
     plain.assert_same_weights(pipeline, tmp_path)
 
 
-@pytest.mark.parametrize("kind", ["plain", "wrapper", "filtered", "late_norm", "early_norm"])
+@pytest.mark.parametrize("kind", ["plain", "wrapper", "filtered", "late_norm", "early_norm", "own_split"])
 def test_frozen_stage_with_a_custom_optimizer_is_accepted_and_restarts(tmp_path, kind):
     job = create_configured_job(DecayingModel, 2, False, is_frozen=True, kind=kind)
     assert_restarts_keep_the_bits(start_pipeline(job).job, FIRST_BATCHES, tmp_path)
@@ -185,14 +185,20 @@ _NO_OPTIMIZER = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason=
 
 
 @pytest.mark.parametrize(
-    "model", [OwnSplitAdamModel, pytest.param(FilteredOwnSplitAdamModel, marks=_NO_OPTIMIZER)]
+    ("model", "is_legacy"),
+    [
+        (OwnSplitAdamModel, False),
+        (OwnSplitAdamModel, True),
+        (FilteredOwnSplitAdamModel, False),
+        pytest.param(FilteredOwnSplitAdamModel, True, marks=_NO_OPTIMIZER),
+    ],
 )
-def test_update_freezes_a_whole_stage(tmp_path, model):
-    pipeline = LocalPipeline(create_configured_job(model, 2, False, is_frozen=False, weighs_loss=False))
+def test_update_freezes_a_whole_stage(tmp_path, model, is_legacy):
+    pipeline = LocalPipeline(create_configured_job(model, 2, is_legacy, is_frozen=False, weighs_loss=False))
     plain = PlainTraining(pipeline.job, pipeline.load_weights(tmp_path))
     for number, is_frozen in enumerate((True, False), 1):
         run_steps(FIRST_BATCHES, pipeline, plain)
-        update_pipeline(pipeline, number, is_frozen=is_frozen)
+        update_pipeline(pipeline, number, LegacyRevision(0, {}), is_frozen=is_frozen)
         plain.module[0].requires_grad_(not is_frozen)
     run_steps(FIRST_BATCHES, pipeline, plain)
     plain.assert_same_weights(pipeline, tmp_path)

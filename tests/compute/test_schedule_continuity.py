@@ -260,6 +260,14 @@ class FrozenBackbone(Configured):
         return lr_scheduler.ExponentialLR(optimizer, 0.9)
 
 
+class BackboneWithoutOptimizer(FrozenBackbone):
+    def create_optimizer(self, module):
+        if not any(item.requires_grad for item in module.parameters()):
+            raise ValueError("module has no trainable parameter")
+        return super().create_optimizer(module)
+
+
+@pytest.mark.parametrize("model", [FrozenBackbone, BackboneWithoutOptimizer])
 @pytest.mark.parametrize(
     "history",
     [
@@ -270,19 +278,20 @@ class FrozenBackbone(Configured):
         ),
     ],
 )
-def test_unfrozen_stage_joins_the_schedule_of_the_others(tmp_path, history):
+def test_unfrozen_stage_joins_the_schedule_of_the_others(tmp_path, history, model):
     stage_count = 1 if history == "resplit" else 2
-    job = create_configured_job(FrozenBackbone, stage_count, "upgrade" in history, is_frozen=True)
+    job = create_configured_job(model, stage_count, "upgrade" in history, is_frozen=True)
     run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))
     if "skipped" in history:
         pipeline.run_step(FIRST_BATCHES[0], is_skipped=True)
     if "upgrade" in history:
         update_pipeline(pipeline, 1, LegacyRevision(0, {}))
     if history in ("successor", "resplit"):
-        pipeline = start_successor(tmp_path, pipeline, model=FrozenBackbone)
+        pipeline = start_successor(tmp_path, pipeline, model=model)
         pipeline.step = 0
     run_steps(LATER_BATCHES, pipeline)
-    assert pipeline.executors[0].built.state.optimizer.optimizer is None
+    has_optimizer = model is FrozenBackbone and "upgrade" not in history
+    assert (pipeline.executors[0].built.state.optimizer.optimizer is not None) == has_optimizer
     update_pipeline(pipeline, 2, is_frozen=False)
     pipeline.run_step(FIRST_BATCHES[0])
     rates = [executor.built.state.optimizer.groups[0]["lr"] for executor in pipeline.executors]

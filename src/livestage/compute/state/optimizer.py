@@ -96,14 +96,13 @@ class StageOptimizer:
     def _set_empty_optimizer(self, model: PipelineModel, module: nn.Module) -> None:
         """Create an optimizer without parameters, and keep it if a hook can change `module` or `model`.
 
-        A frozen stage also keeps it for `ReduceLROnPlateau`, whose state an update could not recompute.
+        A frozen stage always keeps it, so that its state continues when an update freezes or unfreezes it.
         """
         creation = OptimizerCreation(model, module, None)
         try:
             with allow_empty_optimizers():
                 self._set_optimizer(model, optimizer := creation.create_optimizer(False))
-            has_plateau = bool(self._names) and isinstance(self.scheduler, ReduceLROnPlateau)
-            if has_plateau or creation.has_hook_on_stage(optimizer):
+            if self._names or creation.has_hook_on_stage(optimizer):
                 return
         except MemoryError:
             raise
