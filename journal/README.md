@@ -495,6 +495,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A loop with `enumerate` set the rate of the last stage only](bugs/enumerated-groups-escape-rate-guard.md)
 - [Freezing part of a stage deleted its Adam moments](bugs/freezing-deletes-adam-moments.md)
 - [A frozen stage's optimizer counted no steps (partly open)](bugs/frozen-optimizer-never-steps.md)
+- [A successor took its rates from a frozen stage's empty optimizer](bugs/successor-continues-empty-optimizer.md)
+- [An update unfreezes a stage with the built rates of its groups (open)](bugs/unfrozen-groups-miss-decay.md)
+- [A scheduler halted the job in a frozen stage (partly open)](bugs/scheduler-fails-in-frozen-stage.md)
+- [A frozen stage's empty optimizer blocked a successor](bugs/empty-optimizer-blocks-successor.md)
+- [Unfreezing was refused if the optimizer's class depends on the parameters](bugs/empty-optimizer-has-other-class.md)
 - [A new `defaultdict` in a later step halted the job (partly open)](bugs/new-defaultdict-halts-job.md)
 - [`group.update` in the loss set the rate of the last stage only](bugs/group-update-escapes-rate-guard.md)
 - [`forecast` failed for one series if the model used `squeeze()`](bugs/forecast-of-one-row-fails.md)

@@ -202,3 +202,139 @@ def test_update_freezes_a_whole_stage(tmp_path, model, is_legacy):
         plain.module[0].requires_grad_(not is_frozen)
     run_steps(FIRST_BATCHES, pipeline, plain)
     plain.assert_same_weights(pipeline, tmp_path)
+
+
+class GroupDecayingSGD(torch.optim.SGD):
+    def step(self):
+        super().step()
+        for group in self.param_groups:
+            group["lr"] *= group.get("factor", 0.9)
+
+
+class GroupCountingSGD(GroupDecayingSGD):
+    def step(self):
+        super().step()
+        self.group_step_count = getattr(self, "group_step_count", 0) + len(self.param_groups)
+
+
+class GroupedModel(Model):
+    """Stage 0 of 2 or 3 has only the first layer. Frozen, it has one empty group with the default values."""
+
+    def build_stage(self, stage, stage_count):
+        layers = torch.nn.Sequential(Dense().requires_grad_(not self.options["is_frozen"]), Dense(), Dense())
+        return layers[stage : stage + 1 if stage + 1 < stage_count else None]
+
+    def create_optimizer(self, module):
+        trained = [item for item in module.parameters() if item.requires_grad]
+        if self.options["kind"] == "class":
+            return (torch.optim.AdamW if trained else torch.optim.SGD)(trained, lr=0.01)
+        key = "factor" if self.options["kind"] == "factors" else "lr"
+        groups = [
+            {"params": [item for item in trained if item.ndim == rank], key: value}
+            for rank, value in ((2, 0.1), (1, 0.05))
+        ]
+        classes = {"rates": GroupDecayingSGD, "factors": GroupCountingSGD}
+        optimizer_class = classes.get(self.options["kind"], torch.optim.SGD)
+        return optimizer_class([group for group in groups if group["params"]], lr=0.1)
+
+    def create_scheduler(self, optimizer):
+        return SCHEDULERS.get(self.options["kind"], lambda _: None)(optimizer)
+
+
+class SecondGroupSchedule(torch.optim.lr_scheduler.LRScheduler):
+    def get_lr(self):
+        rates = [group["lr"] for group in self.optimizer.param_groups]
+        return [rates[0] * 0.9, rates[1] * 0.5] if self.last_epoch else rates
+
+
+class UnpackingSchedule(SecondGroupSchedule):
+    def get_lr(self):
+        if self.last_epoch:
+            _weights, _biases = self.optimizer.param_groups  # A ValueError, unlike that of an index.
+        return super().get_lr()
+
+
+class SecondGroupPlateau(torch.optim.lr_scheduler.ReduceLROnPlateau):
+    def step(self, metrics):
+        self.last_epoch += 1
+        if self.last_epoch == 2:
+            self.optimizer.param_groups[1]["lr"] *= 0.5
+
+
+SCHEDULERS = {
+    "index_schedule": SecondGroupSchedule,
+    "unpacking_schedule": UnpackingSchedule,
+    "plateau_schedule": SecondGroupPlateau,
+}
+
+
+def start_grouped_runs(directory, kind):
+    job = create_configured_job(GroupedModel, 2, False, is_frozen=True, kind=kind, weighs_loss=False)
+    pipeline = LocalPipeline(job)
+    plain = PlainTraining(
+        replace(job, options=job.options | {"is_frozen": False}), pipeline.load_weights(directory)
+    )
+    plain.module[0].requires_grad_(False)
+    run_steps(FIRST_BATCHES, pipeline, plain)
+    return pipeline, plain
+
+
+_OTHER_GROUPS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the empty optimizer has other groups"
+)
+
+
+@pytest.mark.parametrize(
+    ("kind", "stage_count"),
+    [
+        *((kind, count) for kind in ("rates", "factors") for count in (1, 3)),
+        *((kind, count) for kind in ("class", "index_schedule") for count in (None, 1, 2, 3)),
+        *(pytest.param("rates", count, marks=_OTHER_GROUPS) for count in (None, 2)),
+    ],
+)
+def test_stage_with_an_empty_optimizer_is_unfrozen_as_in_pytorch(tmp_path, kind, stage_count):
+    """`stage_count` is that of a successor, or `None` for an update."""
+    pipeline, plain = start_grouped_runs(tmp_path, kind)
+    if stage_count is None:
+        update_pipeline(pipeline, is_frozen=False)
+    else:
+        pipeline = start_successor(tmp_path, pipeline, stage_count, model=GroupedModel, is_frozen=False)
+    plain.module[0].requires_grad_(True)
+    run_steps(FIRST_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
+
+
+@pytest.mark.parametrize("stage_count", [1, 2, 3])
+@pytest.mark.parametrize("kind", ["rates", "factors", "class", "index_schedule", "unpacking_schedule"])
+def test_empty_optimizer_refuses_no_successor(tmp_path, kind, stage_count):
+    pipeline, plain = start_grouped_runs(tmp_path, kind)
+    pipeline = start_successor(tmp_path, pipeline, stage_count, model=GroupedModel)
+    run_steps(FIRST_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
+
+
+@pytest.mark.parametrize("kind", ["factors", "class", *SCHEDULERS])
+def test_empty_optimizer_is_accepted_and_restarts(tmp_path, kind):
+    job = create_configured_job(GroupedModel, 2, False, is_frozen=True, kind=kind)
+    assert_restarts_keep_the_bits(start_pipeline(job).job, FIRST_BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize("update_count", [0, 1])
+def test_schedule_that_failed_in_a_frozen_stage_is_not_continued(tmp_path, update_count):
+    job = create_configured_job(GroupedModel, 2, False, is_frozen=True, kind="plateau_schedule")
+    run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))
+    for _ in range(update_count):
+        update_pipeline(pipeline)
+        run_steps(FIRST_BATCHES, pipeline)
+    successor = start_successor(tmp_path, pipeline, 3, model=GroupedModel, is_frozen=False)
+    assert [group["lr"] for group in successor.executors[0].built.state.optimizer.groups] == [0.1, 0.025]
+    with pytest.raises(InvalidInputError, match="the scheduler failed while the stage was frozen"):
+        update_pipeline(pipeline, 2, is_frozen=False)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the stage lacks the schedule's history")
+def test_update_unfreezes_a_stage_whose_schedule_failed():
+    job = create_configured_job(GroupedModel, 2, False, is_frozen=True, kind="plateau_schedule")
+    run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))
+    update_pipeline(pipeline, is_frozen=False)
+    assert [group["lr"] for group in pipeline.executors[0].built.state.optimizer.groups] == [0.1, 0.025]

@@ -111,6 +111,21 @@ class StageOptimizer:
         creation.undo_calls()
         self.optimizer = self.scheduler = None
 
+    def has_empty_optimizer(self) -> bool:
+        """Return whether the optimizer is that of `_set_empty_optimizer`, and still trains nothing.
+
+        Its class, groups and schedule may differ from those that `create_optimizer` gives a trained stage.
+        """
+        return (
+            self._is_empty
+            and self.optimizer is not None
+            and not any(item.requires_grad for group in self.groups for item in group["params"])
+        )
+
+    def tolerates_error(self, error: Exception) -> bool:
+        """Return whether to ignore `error` of the scheduler, which may need a trained stage's groups."""
+        return self.has_empty_optimizer() and not isinstance(error, MemoryError | LivestageError)
+
     def activate_view(self) -> contextlib.AbstractContextManager[None]:
         """In the block, hooks find the module as `create_optimizer` did."""
         return contextlib.nullcontext() if self._view is None else self._view.activate_placeholders()

@@ -12,6 +12,7 @@ from livestage.compute.state.reconfiguration import select_running_values
 from livestage.compute.state.resplit_attributes import AttributeMerger
 from livestage.compute.state.revision_merge import (
     BASELINE_KEY,
+    EMPTY_OPTIMIZER_KEY,
     REGROUPED_KEY,
     UNSCHEDULED_KEY,
     UPDATE_COUNT_KEY,
@@ -54,7 +55,9 @@ def create_resplit_image(
             if entry.kind is TensorKind.OPTIMIZER and (name := _rename_state(names, stage, entry.name)):
                 sources[replace(entry, name=name)] = _Source(stage, entry)
     for stage, stored in enumerate(stored_values):
-        items = stored.get(ATTRIBUTES_KEY, [])
+        items = [
+            item for item in stored.get(ATTRIBUTES_KEY, []) if not _is_of_empty_optimizer(stored, item[0])
+        ]
         if has_compute_fixes:
             items = [item for item in items if not _is_merged_by_value(state, item[0])]
         attributes.add_stage(reader, stage, items)
@@ -99,6 +102,12 @@ def has_moved_attributes(
     return any(
         merger.find_path(path) not in (None, *own_paths) for path in paths if path.startswith("stage.")
     )
+
+
+def _is_of_empty_optimizer(stored: Mapping[str, Any], path: str) -> bool:
+    """The trained stages supply these attributes. A hook may keep values of its own stage."""
+    is_of_optimizer = path.startswith(("optimizer", *SCHEDULE_ROOTS)) and "_hooks" not in path
+    return is_of_optimizer and EMPTY_OPTIMIZER_KEY in stored
 
 
 def _is_merged_by_value(state: StageState, path: str) -> bool:
@@ -155,8 +164,12 @@ def _rename_state(names: Mapping[tuple[int, str], str], stage: int, name: str) -
 def _select_trained_stages(
     state: StageState, stored_values: Sequence[dict[str, Any]], names: Mapping[tuple[int, str], str]
 ) -> list[dict[str, Any]]:
-    """All stages have made the same updates, so any of them has the schedule's position and history."""
-    stages = {stage for stage, stored in enumerate(stored_values) if stored["types"][0] != "NoneType"}
+    """Any stage that trains has the schedule's position and history. An empty optimizer may lack them."""
+    stages = {
+        stage
+        for stage, stored in enumerate(stored_values)
+        if stored["types"][0] != "NoneType" and EMPTY_OPTIMIZER_KEY not in stored
+    }
     selected = sorted(stages & {stage for stage, _ in names}) or sorted(stages)[:1]
     return [] if state.optimizer.optimizer is None else [stored_values[stage] for stage in selected]
 
@@ -180,9 +193,9 @@ def _merge_baselines(
         buffers={name: digest for item in reversed(baselines) for name, digest in item.buffers.items()},
         attributes=[
             (own_path, name, description)
-            for item in baselines
+            for stored, item in zip(stored_values, baselines, strict=True)
             for path, name, description in item.attributes
-            if (own_path := attributes.find_path(path))
+            if (own_path := attributes.find_path(path)) and not _is_of_empty_optimizer(stored, path)
         ],
         constants={
             own_path: digest
@@ -220,8 +233,10 @@ def _merge_optimizer_values(
         for name, value in stored["optimizer"].items()
         if (new_name := _rename_state(names, stage, name))
     }
+    # The class of an empty optimizer may differ, as `create_optimizer` may choose it from the parameters.
+    optimizer_type = (values if state.optimizer.has_empty_optimizer() else trained[0])["types"][0]
     return {
-        "types": trained[0]["types"],
+        "types": [optimizer_type, trained[0]["types"][1]],
         "scheduler": trained[0]["scheduler"],
         "groups": groups,
         "optimizer": ExactValues(state_values) if has_baselines else state_values,

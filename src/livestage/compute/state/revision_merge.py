@@ -24,7 +24,13 @@ from livestage.compute.state.baseline import (
     compute_tensor_digest,
     list_stored_prefixes,
 )
-from livestage.compute.state.groups import SCHEDULER_KEY, find_changed_keys, merge_group, merge_groups
+from livestage.compute.state.groups import (
+    FAILED_SCHEDULER_KEY,
+    SCHEDULER_KEY,
+    find_changed_keys,
+    merge_group,
+    merge_groups,
+)
 from livestage.compute.state.images import ImageBuffer
 from livestage.compute.state.legacy_images import (
     count_optimizer_steps,
@@ -51,6 +57,8 @@ UNSCHEDULED_KEY = "unscheduled"
 """In an image's values: the keys of parameter groups that code other than the scheduler has changed."""
 UPDATE_COUNT_KEY = "updates"
 """In an image's values, with `compute_version`: the applied updates, with those of a predecessor job."""
+EMPTY_OPTIMIZER_KEY = "empty_optimizer"
+"""In an image's values, if `StageOptimizer.has_empty_optimizer`, which needs `build_version`."""
 REGROUPED_KEY = "regrouped"
 """In the values that a new split assembles: the groups are those of several stages."""
 
@@ -254,6 +262,12 @@ class RevisionMerge:
         has_history = self._is_schedule_unchanged(values, old_settings) or not self._recompute_schedule(
             values, continued, SCHEDULER_KEY in unscheduled_keys, update_count
         )
+        is_empty = optimizer.has_empty_optimizer()
+        if has_history and FAILED_SCHEDULER_KEY in unscheduled_keys and not is_empty:
+            raise InvalidInputError(
+                "the scheduler failed while the stage was frozen, and its steps cannot be recomputed; "
+                "start a successor with another stage_count, or from a weights-only export"
+            )
         if has_history:
             self._schedule.restore_version(self._schedule.initial)
             self._attributes.restore(continued)
@@ -267,7 +281,10 @@ class RevisionMerge:
             old_settings["groups"],
             None if has_history else unscheduled_keys,
             is_regrouped=REGROUPED_KEY in values,
+            is_empty=is_empty,
         )
+        if is_empty:
+            continued_keys.add(FAILED_SCHEDULER_KEY)
         return unscheduled_keys & {*continued_keys, SCHEDULER_KEY}
 
     def find_update_count(
@@ -338,6 +355,7 @@ class RevisionMerge:
         return (
             BASELINE_KEY in values
             and REGROUPED_KEY not in values
+            and FAILED_SCHEDULER_KEY not in values[UNSCHEDULED_KEY]
             and self._optimizer.has_pytorch_schedule
             and values["types"] == self._optimizer.get_type_names()
             and are_values_equal(old_settings, self._settings)

@@ -86,11 +86,14 @@ class Schedule:
             while (stop := self._checkpoint.position + CHECKPOINT_INTERVAL) <= position:
                 self._checkpoint = self._advance_version(self._checkpoint, stop)
             return self._advance_version(self._checkpoint, position)
-        except ValueError as error:
-            raise InvalidInputError(
-                f"the schedule must extend beyond the {position} updates of the stored state: {error}"
-            ) from error
-        except _MISSING_VALUE_ERRORS:
+        except Exception as error:
+            is_tolerated = self._optimizer.tolerates_error(error)
+            if isinstance(error, ValueError) and not is_tolerated:
+                raise InvalidInputError(
+                    f"the schedule must extend beyond the {position} updates of the stored state: {error}"
+                ) from error
+            if not (is_tolerated or isinstance(error, _MISSING_VALUE_ERRORS)):
+                raise
             return self.initial._replace(is_deterministic=False)
 
     def _advance_version(self, start: ScheduleVersion, position: int) -> ScheduleVersion:
@@ -116,8 +119,10 @@ class Schedule:
                 with self._isolate_scheduler():
                     for _ in range(min(position, _MAX_COMPARED_STEP_COUNT)):
                         self._optimizer.advance_scheduler(0.0)
-            except _MISSING_VALUE_ERRORS:
-                return True
+            except Exception as error:
+                if self._optimizer.tolerates_error(error) or isinstance(error, _MISSING_VALUE_ERRORS):
+                    return True
+                raise
             results.append(self._encode_settings())
         return results[0] != results[1]
 

@@ -32,7 +32,7 @@ from livestage.compute.state.conversion import (
     create_layout_error,
     select_entries,
 )
-from livestage.compute.state.groups import find_unscheduled_keys
+from livestage.compute.state.groups import FAILED_SCHEDULER_KEY, find_unscheduled_keys
 from livestage.compute.state.images import MAX_POOLED_IMAGE_COUNT, ImageBuffer, ImagePool
 from livestage.compute.state.initial_weights import read_weights
 from livestage.compute.state.module_state import ModuleState
@@ -42,6 +42,7 @@ from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.state.reconfiguration import Reconfiguration
 from livestage.compute.state.revision_merge import (
     BASELINE_KEY,
+    EMPTY_OPTIMIZER_KEY,
     UNSCHEDULED_KEY,
     UPDATE_COUNT_KEY,
     RevisionContext,
@@ -287,10 +288,12 @@ class StageState:
         """Load the image of another revision or job. It stays the current version until the next update."""
         trailer = read_trailer(image.data)
         values, stored = decode_values(trailer.values), trailer.layout.entries
-        if (values["types"][0] == "NoneType") != (self.optimizer.optimizer is None) and not any(
-            entry.kind is TensorKind.OPTIMIZER for entry in stored
-        ):
-            self._add_optimizer_values(values)
+        if not any(entry.kind is TensorKind.OPTIMIZER for entry in stored):
+            if (values["types"][0] == "NoneType") != (self.optimizer.optimizer is None):
+                self._add_optimizer_values(values)
+            elif EMPTY_OPTIMIZER_KEY in values or self.optimizer.has_empty_optimizer():
+                # `create_optimizer` may choose the class from the parameters.
+                values["types"] = [self.optimizer.get_type_names()[0], values["types"][1]]
         self.optimizer.check_optimizer_class(values)
         names = self.module_state.parameter_names
         own_names = set(names.values())
@@ -491,8 +494,13 @@ class StageState:
         ):
             self._unscheduled_keys |= find_unscheduled_keys(decode_values(self._version_settings), settings)
         if self.optimizer.scheduler is not None:
-            with self.optimizer.activate_view():
-                self.optimizer.advance_scheduler(loss)
+            try:
+                with self.optimizer.activate_view():
+                    self.optimizer.advance_scheduler(loss)
+            except Exception as error:
+                if not self.optimizer.tolerates_error(error):
+                    raise
+                self._unscheduled_keys.add(FAILED_SCHEDULER_KEY)
 
     def _check_none_unfrozen(self, adam: BlockwiseAdam) -> None:
         for group in self.optimizer.groups:
@@ -572,6 +580,8 @@ class StageState:
             )
         if self._config.has_build_fixes:
             values[BUILD_VERSION_KEY] = self._config.build_version
+        if self.optimizer.has_empty_optimizer():
+            values[EMPTY_OPTIMIZER_KEY] = True
         if self._config.uses_import_seeds:
             values[IMPORT_SEEDS_KEY] = 1
         if self._revision_number:
