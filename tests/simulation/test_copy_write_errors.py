@@ -1,13 +1,18 @@
-"""P4: a learner's write error ends when a later copy has written more than the failed ones."""
+"""P4: a learner's write error ends when a later copy has written more than the failed ones.
+
+O3: a finished copy ends the errors of the checkpoint and the step records that it replaces.
+"""
 
 import errno
 from dataclasses import replace
 
 import pytest
 
+from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.node import Node
-from tests.simulation.scenarios import wait_for_setup
+from tests.simulation.scenarios import stop_feed, wait_for_setup
+from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
 from tests.simulation.test_stalled_learners import list_spares
 from tests.simulation.test_worker_outages import LONG_COPIES
@@ -53,3 +58,31 @@ def test_write_error_remains_while_each_copy_fills_the_disk(monkeypatch: pytest.
         simulation.cluster.kill_node(simulation.cluster.get_holders(0)[0])
         wait_for_setup(simulation, has_write_error, "a failed copy")
         assert not simulation.scheduler.run_until(lambda: not has_write_error(), 15)
+
+
+def test_copy_ends_the_write_errors_of_the_files_that_it_replaces(monkeypatch: pytest.MonkeyPatch) -> None:
+    with create_simulation(settings=Settings(server_count=6)) as simulation:
+        simulation.warm_up()
+        cluster, scheduler = simulation.cluster, simulation.scheduler
+        node = cluster.get_holders(0)[0]
+        write_data = node.disk.write
+
+        def write_except_checkpoints(path: str, offset: int, parts: list[bytes]) -> None:
+            if path.startswith(CHECKPOINT_DIRECTORY):
+                raise OSError(errno.ENOSPC, "No space left on device", path)
+            write_data(path, offset, parts)
+
+        monkeypatch.setattr(node.disk, "write", write_except_checkpoints)
+        assert scheduler.run_until(lambda: "cannot write a checkpoint" in get_problem(simulation, node), 120)
+        monkeypatch.undo()
+        node.disk.is_full = True
+        scheduler.run_for(20)
+        stop_feed(simulation)
+        scheduler.run_for(3)
+        assert "cannot write a" in get_problem(simulation, node)
+        copy_count = scheduler.coverage.get("copy_finished", 0)
+        node.disk.is_full = False
+        scheduler.run_for(10)
+        assert scheduler.coverage["copy_finished"] > copy_count
+        assert get_problem(simulation, node) == ""
+        assert node in cluster.get_holders(0)

@@ -9,6 +9,7 @@ from livestage.worker.checkpointer import Checkpointer
 from livestage.worker.context import StageContext
 from livestage.worker.pin_source import PinSource
 from livestage.worker.record_store import RecordStore
+from livestage.worker.report import FileKind
 
 
 class StateKeeper:
@@ -51,8 +52,12 @@ class StateKeeper:
                 version, image, ReplayCost(first_step, self.records.record_bytes, step_compute_s)
             )
 
-    def adopt_copy(self, version: int) -> None:
+    def adopt_copy(self, version: int, head: int) -> None:
+        """A write that the copy makes unnecessary is not retried, so its error ends here."""
         self.checkpointer.replace_checkpoints(version)
+        self._context.report.clear_write_errors(FileKind.CHECKPOINT)
+        if version >= head:  # Otherwise the write of the next step's record shows whether the error remains.
+            self._context.report.clear_write_errors(FileKind.STEP_RECORD)
         self._schedule.start_interval(is_staggered=True)
 
     def adopt_backfill(self, version: int) -> None:
