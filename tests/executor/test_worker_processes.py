@@ -5,10 +5,12 @@ import math
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
+from livestage.protocol.messages import Role
 from livestage.protocol.status import HaltReason
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import ROOT, build_command, run_command
@@ -83,6 +85,33 @@ def test_sigterm_during_the_startup_drains_the_only_copy(tmp_path):
             assert worker.wait(20) == 0
             with contextlib.suppress(ProcessLookupError):  # It may have stopped before `exit_with_parent`.
                 os.kill(template_pid, signal.SIGCONT)
+
+
+def test_only_a_process_that_starts_after_the_release_ends_a_drain(tmp_path):
+    """The shell stops itself before its `exec`, so the release precedes the worker's imports."""
+    with LocalCluster(tmp_path, create_job(), 6) as cluster:
+        train_step(cluster, 1)
+        name = cluster.get_holders(0)[0]
+
+        def get_worker(status):
+            return next(worker for worker in status.workers if worker.name == name)
+
+        cluster.kill_node(name)
+        cluster.wait_for_status(lambda status: not get_worker(status).is_live)
+        command = build_command("worker", "--config", cluster.get_config_path(name))
+        with subprocess.Popen(["sh", "-c", 'kill -STOP $$; exec "$@"', "sh", *command], cwd=ROOT) as worker:
+            try:
+                wait_until(lambda: get_state(worker.pid) == "T")
+                time.sleep(1)  # The leader's estimate of the start is late by a heartbeat's delay.
+                cluster.client.drain_workers([name], 600)
+                cluster.client.wait_for_release([name], 60)
+                worker.send_signal(signal.SIGCONT)
+                status = cluster.wait_for_status(lambda status: get_worker(status).is_live, 90)
+                assert get_worker(status).role is Role.RELEASED
+            finally:
+                worker.kill()
+        cluster.start_node(name)
+        cluster.wait_for_status(lambda status: get_worker(status).role is not Role.RELEASED)
 
 
 def test_testbed_freezes_kills_and_accounts_for_the_executor(tmp_path):

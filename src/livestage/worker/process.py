@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import os
 import signal
 import sys
 import time
@@ -28,11 +29,13 @@ _GIL_SWITCH_INTERVAL_S = 0.001
 _EXIT_POLL_INTERVAL_S = 0.02
 _LANE_EXIT_TIMEOUT_S = 0.5
 _MIN_DISK_STATE_COUNT = 2.2
+_START_TIME_INDEX = 19
+"""Of `starttime` among the fields of `/proc/self/stat` that follow the command name."""
 
 
 def run_worker(config: WorkerConfig, startup_drain: StartupDrain) -> int:
     """Run until a drain ends or SIGINT arrives. Return the exit code."""
-    start_time = time.monotonic()
+    start_time = _read_process_start_time()
     startup_drain.set_timeout(config.drain_timeout_s)
     manifest = load_manifest(Path(config.manifest))
     retain_freed_memory()
@@ -56,6 +59,19 @@ def run_worker(config: WorkerConfig, startup_drain: StartupDrain) -> int:
             _serve(config, manifest, file_system, installations, refusal, start_time, startup_drain)
         )
     return 0
+
+
+def _read_process_start_time() -> float:
+    """Return the monotonic time of this process's fork, or the current time if the kernel does not give it.
+
+    The kernel truncates it to a clock tick. It is rounded up, so that it never precedes an earlier release.
+    """
+    uptime_s = 0.0
+    with contextlib.suppress(OSError):
+        fields = Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()
+        if tick_count := int(fields[_START_TIME_INDEX]):
+            uptime_s = time.clock_gettime(time.CLOCK_BOOTTIME) - (tick_count + 1) / os.sysconf("SC_CLK_TCK")
+    return time.monotonic() - max(0.0, uptime_s)
 
 
 def _check_disk_limit(config: WorkerConfig, manifest: JobManifest) -> str | None:
