@@ -39,7 +39,7 @@ class PendingBatches:
         self.discarded_step = 0
         self.write_problem: str | None = None
         """Set if the last write failed."""
-        self._failed_key: tuple[int, bytes] | None = None
+        self._failed_write: tuple[tuple[int, bytes], memoryview] | None = None
         self._unwritten: dict[tuple[int, bytes], _Batch] = {}
         self._accepted_step = 0
         self._is_writing = self._was_accepted_last = False
@@ -80,11 +80,19 @@ class PendingBatches:
             self._start_write()
 
     def handle_tick(self, accepted_step: int) -> None:
-        """Keep `write_problem` current, also after the batch's producer has disconnected."""
+        """Keep `write_problem` current, also after the batch's producer has disconnected.
+
+        A discarded batch is written again only as a probe, unless another write has ended or is running.
+        """
         self._accepted_step = accepted_step
-        key, self._failed_key = self._failed_key, None
-        if key is not None and (payload := self.get_payload(*key)) is not None:
+        if self._failed_write is None:
+            return
+        (key, payload), self._failed_write = self._failed_write, None
+        if key[0] > self.discarded_step:
             self.store_batch(*key, payload)
+        elif self.write_problem is not None and not self._is_writing:
+            self._unwritten[key] = _Batch(payload)
+            self._start_write()
 
     def discard_batches(self, last_step: int) -> None:
         """Delete the batches up to `last_step`, which are in this log or in a majority's."""
@@ -117,6 +125,14 @@ class PendingBatches:
             self._unwritten, key=lambda k: ((k[0] <= self._accepted_step) == self._was_accepted_last, k)
         )
         batch, self._was_accepted_last = self._unwritten.pop(key), key[0] <= self._accepted_step
+        is_probe = key[0] <= self.discarded_step
+
+        def write_file() -> None:
+            try:
+                write_pending_batch(self._file_system, *key, batch.payload)
+            finally:
+                if is_probe:
+                    delete_pending_batch(self._file_system, *key)
 
         def handle_success(_: None) -> None:
             self._is_writing = batch.is_writing = False
@@ -126,14 +142,12 @@ class PendingBatches:
 
         def handle_error(error: Exception) -> None:
             self._is_writing = batch.is_writing = False
-            self.write_problem, self._failed_key = f"cannot store a batch: {error}", key
+            self.write_problem, self._failed_write = f"cannot store a batch: {error}", (key, batch.payload)
             self._context.report_disk_problem(self.write_problem)
             self._start_write()
 
         self._is_writing = batch.is_writing = batch.has_file = True
-        self._context.disk_lane.submit_function(
-            lambda: write_pending_batch(self._file_system, *key, batch.payload), handle_success, handle_error
-        )
+        self._context.disk_lane.submit_function(write_file, handle_success, handle_error)
 
     def _add_batch(self, step: int, batch_digest: bytes, payload: memoryview) -> _Batch:
         batches = self._batches.setdefault(step, {})
