@@ -1,0 +1,76 @@
+"""Open bugs: the coordinators misreport the workers of another history, before and after `history choose`."""
+
+import contextlib
+
+import pytest
+
+from livestage.protocol.errors import LivestageError
+from tests.coordinator.calls import call_method
+from tests.simulation.scenarios import stop_feed
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
+from tests.simulation.test_histories import StoppedFleet
+
+
+@pytest.fixture
+def fleet():
+    with create_simulation(settings=Settings(server_count=8, holders_per_stage=2)) as simulation:
+        yield StoppedFleet(simulation)
+
+
+def restart_beside_other_history(fleet):
+    """Restart coordinators whose key verifies no running worker's witness, as with an image of 0.1."""
+    coordinators = fleet.cluster.coordinators
+    fleet.boot_nodes(coordinators + fleet.spares, "empty", True)
+    fleet.override_start()
+    fleet.commit_batch("second")
+    fleet.simulation.scheduler.run_for(3)
+    fleet.stop_nodes(coordinators + fleet.spares)
+    for node in coordinators:
+        fleet.cluster.start_node(node)
+    fleet.boot_nodes(fleet.holders[0] + fleet.holders[1], "current", duration_s=20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an open start gate reports the conflict")
+def test_waiting_coordinator_names_the_workers_of_another_history(fleet):
+    restart_beside_other_history(fleet)
+    assert "two histories" in fleet.list_machines()[0].node.summarize_history().problem
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the choice opens only its own start gate")
+def test_leader_follows_a_choice_without_the_chosen_holders(fleet):
+    restart_beside_other_history(fleet)
+    call_method(fleet.simulation, "choose_own_history", node=fleet.cluster.coordinators[0])
+    assert fleet.simulation.scheduler.run_until(fleet.get_status, RESUME_LIMIT_S), "no coordinator leads"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker that left its history stays a holder")
+def test_status_lists_no_holder_that_has_abandoned_its_state():
+    """The workers keep the incarnations that the restored membership lists."""
+    with create_simulation(settings=Settings(server_count=4, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        disks = {node: node.disk.copy_durable() for node in cluster.coordinators}
+        store_values = dict(cluster.store.values)
+        simulation.require_progress("backup")
+        for producer in simulation.producers:
+            producer.is_stopped = True
+        stop_feed(simulation)
+        simulation.scheduler.run_for(2)
+        for node in cluster.coordinators:
+            cluster.kill_node(node, is_power_loss=True)
+        cluster.store.on_apply = lambda name, transaction: None  # The checkers assume one history.
+        cluster.store.values = store_values
+        for node, disk in disks.items():
+            cluster.replace_disk(node, disk)
+            cluster.start_node(node)
+        simulation.scheduler.run_for(10)
+        call_method(simulation, "choose_own_history", node=cluster.coordinators[0])
+
+        def has_holders():
+            for node in cluster.coordinators:
+                with contextlib.suppress(LivestageError):
+                    return all(stage.holders for stage in node.process.machine.get_status().stages)
+            return False
+
+        assert not simulation.scheduler.run_until(has_holders, 10), "every stage lists a live holder"

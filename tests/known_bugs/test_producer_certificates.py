@@ -1,0 +1,41 @@
+"""Open bug: `feed --steps` requests commit records, which a producer's certificate may not read."""
+
+import pytest
+from msgspec.structs import replace
+
+from livestage.client.updates import apply_manifest
+from livestage.testbed.cluster import LocalCluster
+from tests.commands import run_command
+from tests.operations.helpers import create_job
+from tests.operations.model import Regressor
+from tests.provisioning.test_client_access import add_operator
+
+pytestmark = pytest.mark.cluster
+
+
+class RowRegressor(Regressor):
+    source_modules = (__name__,)
+
+    def build_batch(self, rows):
+        values = rows[["value"]].to_numpy("float32")
+        return {"inputs": values.repeat(8, axis=1), "targets": values}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`/v1/record` needs an operator's certificate")
+def test_producer_resumes_steps_from_the_logged_batch_sizes(tmp_path):
+    (source := tmp_path / "rows.csv").write_text("value\n" + "".join(f"{n / 100}\n" for n in range(40)))
+    job = replace(create_job(), model=f"{__name__}:RowRegressor")
+    with LocalCluster(tmp_path / "cluster", job, 2) as cluster:
+        config_path = add_operator(cluster, "feed", "producers")
+
+        def feed_steps(step_count, row_count, state_name):
+            options = ["--steps", step_count, "--rows-per-batch", row_count, "--config", config_path]
+            run_command("feed", source, "--wait", "--state-directory", tmp_path / state_name, *options)
+
+        feed_steps(2, 4, "lost")
+        manifest = cluster.client.get_manifest()
+        apply_manifest(
+            cluster.client, replace(manifest, config=replace(manifest.config, name="b"), revision=1)
+        )
+        feed_steps(4, 2, "new")
+        assert cluster.client.get_status().head == 4
