@@ -1,0 +1,7 @@
+# A cell of over 131,072 characters stops the feed (open)
+
+- **Found by** the independent test of the clients.
+- **Showed as** `field larger than field limit (131072)` for a text cell of 200,000 characters. The manual allows lines of 1,048,576.
+- **Cause:** the `csv` module's default limit applies.
+- **Proposed fix:** call `csv.field_size_limit(MAX_RECORD_CHARACTERS)` in `records.py`.
+- **Test:** `test_long_cell_within_the_line_limit_is_fed` in `tests/known_bugs/test_feed_inputs.py`, an expected failure with a passing control.

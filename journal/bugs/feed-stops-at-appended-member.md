@@ -1,0 +1,7 @@
+# A member that is being appended to a compressed file stops the feed (open)
+
+- **Found by** the independent test of the clients.
+- **Showed as** `a.csv.gz has changed since it was read`, and exit 1 of `--follow`, while a writer appended to the fed file with `gzip.open(path, "at")`. A restart failed too while that member was incomplete. `.bz2` and `.xz` files do the same. 5548648 waits. The message offers `--new-file`, which would repeat the rows.
+- **Cause:** `FileSource.iterate_bytes` calls `read(size)`, which raises `EOFError` in an incomplete member and discards the bytes that it has decompressed. The file then seems to lack the bytes that were read. The comparison of its rows fails in the same way.
+- **Proposed fix:** call `read1` on a decompressor in `iterate_bytes`. With that change, the test passes.
+- **Test:** `test_follow_waits_for_a_member_that_is_being_appended` in `tests/known_bugs/test_feed_inputs.py`, an expected failure with a passing control.
