@@ -6,14 +6,12 @@ import gzip
 import io
 import lzma
 import zipfile
-from unittest import mock
 
 import numpy as np
 import pytest
 
 from livestage.feed import sources
 from livestage.feed.sources import FileSource, SourceChangedError
-from livestage.forecasting import hidden_wraps
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import compute_totals, format_time, write_table
@@ -119,13 +117,3 @@ def test_stream_divides_a_counter_by_the_gap_of_its_time_table(source_directory,
     write_table(source_directory / "port.csv", "id_time,ifHCInOctets", enumerate(totals[i] for i in slots))
     feed_source(FileSource(source_directory), cluster := FakeCluster(), [], job=JOB, rows_per_batch=1)
     assert max(np.abs(decode_batch(batch)["target"]).max() for batch in cluster.batches) < 15
-
-
-@parametrize_trigger("each read compares the name of each 32-bit counter with that of every counter")
-def test_cost_of_a_read_is_linear_in_the_number_of_counters(tmp_path, has_trigger):
-    names = [f"port{index}_if{'' if has_trigger else 'HC'}InOctets" for index in range(100)]
-    rows = [(format_time(i), *[total] * len(names)) for i, total in enumerate(compute_totals(24, 1000))]
-    path = write_table(tmp_path / "a.csv", ",".join(["time", *names]), rows)
-    with mock.patch.object(hidden_wraps, "get_evidence_kind", wraps=hidden_wraps.get_evidence_kind) as spy:
-        feed_source(FileSource(path), FakeCluster(), [], job=JOB)
-    assert spy.call_count <= 10 * len(names)

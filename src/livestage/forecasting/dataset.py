@@ -146,10 +146,12 @@ class SeriesDataset:
             metrics,
             lambda key: SeriesSample(key, *self.store.sample_column(preview, [key[:-1]], key[-1], True)[1:]),
         )
-        for metric in metrics:
-            if self._classifier.roles.is_counter[metric] and not counters.is_64_bit_name(metric):
+        counter_names = [metric for metric in metrics if self._classifier.roles.is_counter[metric]]
+        evidence_index = hidden_wraps.EvidenceIndex(counter_names)
+        for metric in counter_names:
+            if not counters.is_64_bit_name(metric):
                 is_fed = metric in fed_metrics or (is_first and bool(self.store.trainable_keys))
-                self._check_hidden_wraps(metric, metrics, is_fed)
+                self._check_hidden_wraps(metric, evidence_index.find_evidence(metric), metrics, is_fed)
         if metrics:
             self._record_attributes(parts)
         self._classifier.report_roles()
@@ -324,15 +326,17 @@ class SeriesDataset:
         return preview
 
     def _check_hidden_wraps(
-        self, metric: str, samples: Mapping[str, list[SeriesSample]], is_fed: bool
+        self,
+        metric: str,
+        evidence_kinds: Mapping[str, str],
+        samples: Mapping[str, list[SeriesSample]],
+        is_fed: bool,
     ) -> None:
         """A running feed cannot drop a column by an option, so it omits the series instead of stopping."""
         wrapping_keys = self._classifier.roles.wrapping_keys
         evidence = [
             (other, kind, {_omit_metric(sample.key, other): sample for sample in samples[other]})
-            for other in samples
-            if self._classifier.roles.is_counter[other]
-            and (kind := hidden_wraps.get_evidence_kind(metric, other))
+            for other, kind in evidence_kinds.items()
         ]
         for sample in (sample for sample in samples[metric] if sample.key not in wrapping_keys):
             sources = [

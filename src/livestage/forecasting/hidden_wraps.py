@@ -5,6 +5,7 @@ same interface, or in the lateness of polls.
 """
 
 import re
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -31,6 +32,24 @@ def get_evidence_kind(name: str, other_name: str) -> str | None:
     pattern = rf"{prefix}if(?:hc{direction}(octets)|(?:hc)?{direction}[a-z]*(pkts)){suffix}"
     other = re.fullmatch(pattern, other_name.replace("_", ""))
     return (other[1] or other[2]) if other else None
+
+
+class EvidenceIndex:
+    """Counters by each possible prefix and suffix, so that a wide table needs no comparison of all pairs."""
+
+    def __init__(self, counter_names: Iterable[str]) -> None:
+        self._names: dict[tuple[str, str], list[str]] = {}
+        for name in counter_names:
+            text = name.replace("_", "")
+            for start in re.finditer("if", text):
+                for end in re.finditer("octets|pkts", text):
+                    self._names.setdefault((text[: start.start()], text[end.end() :]), []).append(name)
+
+    def find_evidence(self, name: str) -> dict[str, str]:
+        """Return the kind of each counter that counts the traffic of the 32-bit column `name`."""
+        match = _OCTETS_NAME.fullmatch(name.replace("_", ""))
+        candidates = self._names.get((match[1], match[3]), []) if match else []
+        return {other: kind for other in candidates if (kind := get_evidence_kind(name, other))}
 
 
 def is_slower_than(sample: SeriesSample, other: SeriesSample, kind: str) -> bool:
