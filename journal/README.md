@@ -499,10 +499,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A successor took its rates from a frozen stage's empty optimizer](bugs/successor-continues-empty-optimizer.md)
 - [An update unfreezes a stage with the built rates of its groups (open)](bugs/unfrozen-groups-miss-decay.md)
 - [A scheduler halted the job in a frozen stage (partly open)](bugs/scheduler-fails-in-frozen-stage.md)
-- [A frozen stage's empty optimizer blocked a successor](bugs/empty-optimizer-blocks-successor.md)
-- [Unfreezing was refused if the optimizer's class depends on the parameters](bugs/empty-optimizer-has-other-class.md)
-- [A new split drops a frozen stage's moments in a wrapped optimizer (open)](bugs/new-split-drops-wrapped-moments.md)
-- [A stage whose empty optimizer had another class is unfrozen with the built rate (open)](bugs/other-class-misses-decay.md)
+- [A frozen stage's empty optimizer blocked a successor (partly open)](bugs/empty-optimizer-blocks-successor.md)
+- [Unfreezing was refused if the optimizer's class depends on the parameters (partly open)](bugs/empty-optimizer-has-other-class.md)
+- [A new split dropped a frozen stage's moments in a wrapped optimizer](bugs/new-split-drops-wrapped-moments.md)
+- [A stage whose empty optimizer had another class was unfrozen with the built rate](bugs/other-class-misses-decay.md)
 - [An unfrozen stage has wrong rates under a plateau's `min_lr` (open)](bugs/unfrozen-groups-miss-minimum-rate.md)
 - [A scheduler that fails in a frozen stage never unfreezes it (open)](bugs/failed-scheduler-never-unfreezes.md)
 - [A new `defaultdict` in a later step halted the job (partly open)](bugs/new-defaultdict-halts-job.md)

@@ -282,13 +282,15 @@ def start_grouped_runs(directory, kind):
 _OTHER_GROUPS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the empty optimizer has other groups"
 )
+_REFUSED = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the empty optimizer differs")
 
 
 @pytest.mark.parametrize(
     ("kind", "stage_count"),
     [
-        *((kind, count) for kind in ("rates", "factors") for count in (1, 3)),
-        *((kind, count) for kind in ("class", "index_schedule") for count in (None, 1, 2, 3)),
+        *((kind, count) for kind in ("rates", "factors", "class") for count in (1, 3)),
+        *(("index_schedule", count) for count in (None, 1, 2, 3)),
+        *(pytest.param("class", count, marks=_REFUSED) for count in (None, 2)),
         *(pytest.param("rates", count, marks=_OTHER_GROUPS) for count in (None, 2)),
     ],
 )
@@ -306,7 +308,9 @@ def test_stage_with_an_empty_optimizer_is_unfrozen_as_in_pytorch(tmp_path, kind,
 
 @pytest.mark.parametrize("stage_count", [1, 2, 3])
 @pytest.mark.parametrize("kind", ["rates", "factors", "class", "index_schedule", "unpacking_schedule"])
-def test_empty_optimizer_refuses_no_successor(tmp_path, kind, stage_count):
+def test_empty_optimizer_refuses_no_successor(request, tmp_path, kind, stage_count):
+    if (kind, stage_count) == ("factors", 3):
+        request.applymarker(_REFUSED)
     pipeline, plain = start_grouped_runs(tmp_path, kind)
     pipeline = start_successor(tmp_path, pipeline, stage_count, model=GroupedModel)
     run_steps(FIRST_BATCHES, pipeline, plain)

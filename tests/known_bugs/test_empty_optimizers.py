@@ -53,7 +53,6 @@ class WrappedAdamModel(GroupedModel):
         return OptimizerWrapper(torch.optim.AdamW(list_trained_parameters(module), lr=0.01))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new split omits the optimizer's attributes")
 @pytest.mark.parametrize("stage_count", [1, 3])
 def test_new_split_keeps_the_wrapped_moments_of_a_frozen_stage(tmp_path, stage_count):
     pipeline, plain = start_runs(tmp_path, WrappedAdamModel, is_frozen=False)
@@ -72,7 +71,6 @@ class ClassSelectingModel(GroupedModel):
         return (GroupDecayingSGD if trained else torch.optim.SGD)(trained, lr=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the empty optimizer's class is not compared")
 def test_unfreezing_with_another_class_continues_the_rate_or_is_refused(tmp_path):
     pipeline, plain = start_runs(tmp_path, ClassSelectingModel, is_frozen=True)
     try:
@@ -92,8 +90,10 @@ class PlateauModel(GroupedModel):
         return ReduceLROnPlateau(optimizer, factor=0.1, patience=0, threshold=0.99, min_lr=0.02)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="min_lr applies to the empty group's rate")
-@pytest.mark.parametrize("starts_frozen", [False, True])
+_OTHER_RATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the empty group has another rate")
+
+
+@pytest.mark.parametrize("starts_frozen", [False, pytest.param(True, marks=_OTHER_RATE)])
 def test_unfrozen_groups_have_the_minimum_rate_of_a_plateau_or_are_refused(starts_frozen):
     pipeline = LocalPipeline(create_configured_job(PlateauModel, 2, False, is_frozen=starts_frozen))
     try:

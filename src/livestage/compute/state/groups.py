@@ -60,12 +60,10 @@ def merge_groups(
     old_groups: Sequence[Group],
     running_keys: Collection[str] | None,
     is_regrouped: bool,
-    is_empty: bool,
 ) -> set[str]:
     """Write the stored values of `running_keys`, by default of all, to `groups`. Return the written keys.
 
     `old_groups` and `new_groups` are as the two revisions built them. A value in which they differ is new.
-    With `is_empty`, `groups` train nothing, so each may continue the first of several similar groups.
     """
     is_regrouped |= len(old_groups) != len(new_groups)
     if len(stored_groups) != len(old_groups) and (is_regrouped or len(groups) != len(stored_groups)):
@@ -75,8 +73,8 @@ def merge_groups(
         )
     written_keys = set()
     for index, (group, new) in enumerate(zip(groups, new_groups, strict=False)):
-        results, sources = [], _find_similar_groups(new, old_groups) if is_regrouped else [index]
-        for source in sources[:1] if is_empty else sources:
+        results = []
+        for source in _find_similar_groups(new, old_groups) if is_regrouped else [index]:
             old, merged = old_groups[source], dict(stored_groups[source])
             keys = find_changed_keys(old, merged) if running_keys is None else set(running_keys)
             merge_group(merged, new, set(map(repr, changed_keys := find_changed_keys(old, new))))

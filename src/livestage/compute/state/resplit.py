@@ -56,7 +56,11 @@ def create_resplit_image(
                 sources[replace(entry, name=name)] = _Source(stage, entry)
     for stage, stored in enumerate(stored_values):
         items = [
-            item for item in stored.get(ATTRIBUTES_KEY, []) if not _is_of_empty_optimizer(stored, item[0])
+            [path, name, data]
+            for path, name, data in stored.get(ATTRIBUTES_KEY, [])
+            # A container, such as a wrapped optimizer's `state`, may have the frozen parameters' moments.
+            if not _is_of_empty_optimizer(stored, path)
+            or (path.startswith("optimizer") and isinstance(data, list))
         ]
         if has_compute_fixes:
             items = [item for item in items if not _is_merged_by_value(state, item[0])]

@@ -281,7 +281,6 @@ class RevisionMerge:
             old_settings["groups"],
             None if has_history else unscheduled_keys,
             is_regrouped=REGROUPED_KEY in values,
-            is_empty=is_empty,
         )
         if is_empty:
             continued_keys.add(FAILED_SCHEDULER_KEY)

@@ -288,12 +288,10 @@ class StageState:
         """Load the image of another revision or job. It stays the current version until the next update."""
         trailer = read_trailer(image.data)
         values, stored = decode_values(trailer.values), trailer.layout.entries
-        if not any(entry.kind is TensorKind.OPTIMIZER for entry in stored):
-            if (values["types"][0] == "NoneType") != (self.optimizer.optimizer is None):
-                self._add_optimizer_values(values)
-            elif EMPTY_OPTIMIZER_KEY in values or self.optimizer.has_empty_optimizer():
-                # `create_optimizer` may choose the class from the parameters.
-                values["types"] = [self.optimizer.get_type_names()[0], values["types"][1]]
+        if (values["types"][0] == "NoneType") != (self.optimizer.optimizer is None) and not any(
+            entry.kind is TensorKind.OPTIMIZER for entry in stored
+        ):
+            self._add_optimizer_values(values)
         self.optimizer.check_optimizer_class(values)
         names = self.module_state.parameter_names
         own_names = set(names.values())
