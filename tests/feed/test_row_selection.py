@@ -5,7 +5,7 @@ import os
 import pytest
 from msgspec import structs
 
-from livestage.feed import sources
+from livestage.feed import batchers, sources
 from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.csv_reader.records import RecordReader, RecordReaderState
 from livestage.feed.notices import Notices
@@ -208,3 +208,41 @@ def test_columns_keep_the_order_of_the_first_file_across_restarts(tmp_path, monk
         write_table(spool / f"{index}.csv", "drops,load" if index else "load,drops", rows)
         feed_source(sources.FileSource(spool), cluster, [tmp_path / "log.jsonl"])
     assert cluster.list_values() == list(range(24))
+
+
+class TestColumnNamedLikeComments:
+    @pytest.fixture
+    def frames(self, monkeypatch):
+        frames = []
+        monkeypatch.setattr(
+            ValueModel,
+            "build_batch",
+            lambda _, f: frames.append(f) or {"value": f["value"].to_numpy("int64")},
+        )
+        return frames
+
+    @pytest.mark.parametrize(
+        ("cells", "is_numeric"),
+        [
+            (["10", "11", "12"], True),
+            (["10", "", "12"], True),
+            (["404", "down", ""], False),
+            ([""] * 3, False),
+        ],
+    )
+    def test_first_cells_decide_the_type(self, tmp_path, frames, cells, is_numeric):
+        path = write_table(tmp_path / "a.csv", "value,num_comments", enumerate([*cells, "13"]))
+        feed_source(sources.FileSource(path), FakeCluster(), [])
+        assert frames[0]["num_comments"].iloc[3] == (13.0 if is_numeric else "13")
+
+    def test_feed_that_started_with_text_continues(self, tmp_path, monkeypatch, frames):
+        path = write_table(tmp_path / "a.csv", "value,num_comments", [(index, 7) for index in range(6)])
+        cluster, log_paths = FakeCluster(), [tmp_path / "log.jsonl"]
+        with monkeypatch.context() as patch:
+            patch.setattr(batchers, "_infer_frame_columns", batchers.infer_columns, raising=False)
+            feed_source(sources.FileSource(path), cluster, log_paths)
+        append_text(path, "6,7\n7,7\n")
+        path.write_text(path.read_text().replace(",", ";"))
+        feed_source(sources.FileSource(path), cluster, log_paths)
+        assert cluster.list_values() == list(range(8))
+        assert frames[-1]["num_comments"].tolist() == ["7"] * 4

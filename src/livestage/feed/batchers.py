@@ -17,10 +17,11 @@ import msgspec
 import numpy as np
 
 from livestage.feed.csv_reader.cells import Column, ColumnKind
+from livestage.feed.csv_reader.numbers import is_number
 from livestage.feed.csv_reader.options import CsvOptions, normalize_name
 from livestage.feed.csv_reader.records import Header
 from livestage.feed.csv_reader.rows import Rows, StoredRows, decode_rows, encode_rows
-from livestage.feed.csv_reader.tables import find_column, infer_columns
+from livestage.feed.csv_reader.tables import find_column, get_sample_cells, infer_columns
 from livestage.feed.notices import Notices
 from livestage.feed.read_log_v1 import infer_v1_columns
 from livestage.feed.source_reader import read_all_rows
@@ -158,7 +159,9 @@ class RowBatcher(Batcher):
         self._model, self._tensor_names, self.may_columns_differ = other._model, other._tensor_names, True
 
     def select_columns(self, source_name: str, header: Header) -> list[Column]:
-        columns = {column.name: column for column in self._unify_columns(infer_columns(header), self._kinds)}
+        columns = {
+            column.name: column for column in self._unify_columns(_infer_frame_columns(header), self._kinds)
+        }
         return [columns[name] for name in self._column_orders.setdefault(frozenset(columns), list(columns))]
 
     def select_v1_layouts(self, header: Header) -> list[list[Column]]:
@@ -289,3 +292,13 @@ class RowBatcher(Batcher):
                 f"{parts[0].source_name}, the {len(frame)} rows from line {parts[0].line_numbers[0]}: "
                 f"build_batch raised {error!r}. It received the columns {dict(frame.dtypes.astype(str))}"
             ) from error
+
+
+def _infer_frame_columns(header: Header) -> list[Column]:
+    """A column whose first cells are all numbers is numeric, also if it is named like a comment."""
+    columns = infer_columns(header)
+    for index, column in enumerate(columns):
+        cells = get_sample_cells(header, column.indices[0])
+        if column.kind is ColumnKind.TEXT and cells and all(map(is_number, cells)) and not header.is_legacy:
+            columns[index] = replace(column, kind=ColumnKind.NUMBER)
+    return columns
