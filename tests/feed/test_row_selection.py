@@ -136,6 +136,32 @@ def test_label_of_an_earlier_data_row_is_no_subtotal():
     assert len(read_first_cells(text)) == 6
 
 
+@pytest.mark.parametrize("first_index", [1, 5])
+@pytest.mark.parametrize("rows_per_read", [1, 9])
+def test_category_of_an_earlier_row_with_a_time_is_no_summary(tmp_path, first_index, rows_per_read):
+    path, cluster = write_table(tmp_path / "a.csv", "rating,timestamp,value", []), FakeCluster()
+    for index in range(9):
+        rating = "Average" if index in (first_index, 7) else "Good"
+        append_text(path, f"{rating},{'' if index == 7 else 1718323200 + index},{index}\n")
+        if index == 8:
+            append_text(path, "Sum,,36\n")
+        if (index + 1) % rows_per_read == 0:
+            feed_source(sources.FileSource(path), cluster, [tmp_path / "log.jsonl"], rows_per_batch=1)
+    assert cluster.list_values() == list(range(9))
+
+
+@pytest.mark.parametrize(("label_index", "row_count"), [(1, 7), (4, 6)])
+def test_category_after_legacy_rows_does_not_depend_on_where_parsing_starts(label_index, row_count):
+    rows = [f"{'Average' if index == label_index else 'Good'},{index},1\n" for index in range(6)]
+    legacy_text, new_text = "rating,time,load\n" + "".join(rows), "Average,,1\n"
+    reader = RecordReader("a.csv", CsvOptions(), Notices(), None, lambda: None)
+    reader.read_records(legacy_text.encode())
+    legacy_state = RecordReaderState(*structs.astuple(reader.get_state())[:-2])
+    reader = RecordReader("a.csv", CsvOptions(), Notices(), legacy_state, lambda: None)
+    assert 6 + len(reader.read_records(new_text.encode())) == row_count
+    assert len(read_first_cells(legacy_text + new_text, legacy_row_count=6)) == row_count
+
+
 def test_subtotal_after_any_row_without_a_date_is_refused():
     row = "Fibre,2024-06-01,1\n"
     with pytest.raises(InvalidInputError, match=r"line 7.*summary or a category"):

@@ -162,7 +162,9 @@ class RecordReader:
                 data_records.append(record)
                 self._previous_cells = record.cells
                 if self._block_titles is None:
-                    self._row_history = summaries.extend_history(self._row_history, record.cells)
+                    self._row_history = summaries.extend_history(
+                        self._row_history, record.cells, is_legacy=not may_be_summary
+                    )
         self._legacy_row_count -= len(data_records)
         return data_records
 

@@ -27,10 +27,10 @@ def is_row_count(cells: Sequence[str]) -> bool:
 
 
 class RowHistory(NamedTuple):
-    """What the earlier data rows show, in a table without a required time."""
+    """What the earlier data rows show."""
 
     labels: tuple[str, ...] = ()
-    """Their cells that look like the total of a group."""
+    """Their cells that look like the total of a group, or like any summary beside a required time."""
     has_optional_text: bool = False
     """One had at most one cell with a date or text, as a summary does. Also true if the rows are unknown."""
 
@@ -68,9 +68,16 @@ class SummaryFinder:
             )
         } | {index for index, name in enumerate(names) if name in text_names and not self._is_time_required}
         self._sample = sample
+        self._sample_labels = set(map(self._find_timed_label, sample))
 
-    def extend_history(self, history: RowHistory, cells: Sequence[str]) -> RowHistory:
-        if self._is_time_required or len(self._text_indices) < 2:
+    def extend_history(self, history: RowHistory, cells: Sequence[str], is_legacy: bool) -> RowHistory:
+        if self._is_time_required:
+            # The state of an earlier release has no labels, and a parse from the start must agree with it.
+            label = None if is_legacy else self._find_timed_label(cells)
+            if label and label not in history.labels and len(history.labels) < MAX_HISTORY_LABEL_COUNT:
+                return history._replace(labels=(*history.labels, label))
+            return history
+        if len(self._text_indices) < 2:
             return history
         texts = [cells[index] for index in self._text_indices if cells[index]]
         if len(texts) < 2 or len(history.labels) == MAX_HISTORY_LABEL_COUNT:
@@ -98,7 +105,8 @@ class SummaryFinder:
         for index, text in texts.items():
             is_total = _TOTAL_LABEL.fullmatch(text) is not None
             if self._is_time_required:
-                is_summary = is_total or (text == first_cell and _is_label(text))
+                is_category = text in history.labels or text in self._sample_labels
+                is_summary = is_total or (text == first_cell and _is_label(text) and not is_category)
             else:
                 is_summary = (
                     text == first_cell
@@ -116,6 +124,13 @@ class SummaryFinder:
                     )
                 return text
         return None
+
+    def _find_timed_label(self, cells: Sequence[str]) -> str | None:
+        """Return the first cell of a row that has a time, if it looks like the label of a summary."""
+        if not self._time_indices or not 0 < (time_index := self._time_indices[0]) < len(cells):
+            return None
+        first_cell = next(filter(None, cells), "")
+        return first_cell if cells[time_index][-1:].isdigit() and _is_label(first_cell) else None
 
     def _has_evidence(self, label_index: int) -> bool:
         """Whether a summary differs from a row by more than its label, as it lacks a time or other text."""
