@@ -6,6 +6,7 @@ import random
 import shutil
 import threading
 import time
+import zipfile
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -16,6 +17,7 @@ from livestage.client.errors import BackpressureError, UnavailableError
 from livestage.feed import positions, read_log, source_reader, sources
 from livestage.feed.csv_reader.options import DecimalMark
 from livestage.feed.csv_reader.tables import TableReader
+from livestage.feed.notices import Notices
 from livestage.feed.read_log import ReadLog
 from livestage.feed.sources import FileSource, SourceChangedError, StreamSource
 from livestage.feed.submission import Submitter, feed_steps
@@ -566,6 +568,19 @@ def test_incomplete_compressed_file_is_awaited_with_follow_and_otherwise_refused
         run_feed(tmp_path, FileSource(path.parent), cluster)
     with pytest.raises(CrashError):
         run_feed(tmp_path, FileSource(path.parent), cluster, actions=[lambda: compressed.write_bytes(data)])
+    assert cluster.list_values() == list(range(1000, 1200))
+
+
+def test_incomplete_zip_is_named_and_awaited_with_follow_and_otherwise_refused(tmp_path, fed_file):
+    path, cluster = fed_file
+    with zipfile.ZipFile(compressed := path.with_name("b.csv.zip"), "w") as archive:
+        archive.writestr("b.csv", HEADER + format_rows(10, 200))
+    compressed.write_bytes((data := compressed.read_bytes())[:-100])
+    with pytest.raises(InvalidInputError, match=r"b\.csv\.zip cannot be decompressed"):
+        run_feed(tmp_path, FileSource(path.parent), cluster)
+    with mock.patch.object(Notices, "report_names") as report_names, pytest.raises(CrashError):
+        run_feed(tmp_path, FileSource(path.parent), cluster, actions=[lambda: compressed.write_bytes(data)])
+    report_names.assert_any_call("found no data rows in", ["b.csv.zip"])
     assert cluster.list_values() == list(range(1000, 1200))
 
 

@@ -204,8 +204,11 @@ class FileSource:
         self, name: str, file: IO[bytes], start: Cursor | None, is_following: Callable[[], bool]
     ) -> Iterator[Extent]:
         try:
+            if start is None:  # No cursor needs verification, and opening an incomplete zip file fails.
+                yield Extent(b"", None)
             lines = _LineReader(_decompress_file(name, file), start)
-            yield Extent(b"", start)
+            if start is not None:
+                yield Extent(b"", start)
             while extent := lines.read_extent():
                 yield extent
             yield lines.get_last_extent()
