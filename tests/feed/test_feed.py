@@ -560,6 +560,29 @@ def test_file_that_is_deleted_before_its_end_was_read_is_named(tmp_path, fed_fil
     ]
 
 
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_unreadable_new_file_is_named_and_awaited_with_follow(tmp_path, monkeypatch, fed_file, is_copy):
+    path, cluster = fed_file
+    text = (path.read_text() if is_copy else HEADER) + format_rows(10, 20)
+    (compressed := path.with_name("a.csv.gz" if is_copy else "b.csv.gz")).write_bytes(
+        gzip.compress(text.encode())
+    )
+    unreadable_paths = {str(compressed)}
+
+    def open_file(file_path, *arguments, **options):
+        if file_path in unreadable_paths:
+            raise PermissionError(13, "Permission denied", file_path)
+        return open(file_path, *arguments, **options)
+
+    monkeypatch.setattr(sources, "open", open_file, raising=False)
+    with pytest.raises(PermissionError):
+        run_feed(tmp_path, FileSource(path.parent), cluster)
+    with mock.patch.object(Notices, "report_once") as report_once, pytest.raises(CrashError):
+        run_feed(tmp_path, FileSource(path.parent), cluster, actions=[unreadable_paths.clear])
+    assert any(f"{compressed.name} is not read" in call.args[0] for call in report_once.call_args_list)
+    assert cluster.list_values() == list(range(1000, 1020))
+
+
 def test_incomplete_compressed_file_is_awaited_with_follow_and_otherwise_refused(tmp_path, fed_file):
     path, cluster = fed_file
     data, compressed = gzip.compress((HEADER + format_rows(10, 200)).encode()), path.with_name("b.csv.gz")

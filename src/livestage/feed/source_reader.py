@@ -165,6 +165,14 @@ class SourceReader:
             raise StaleCursorError from error
         except _UnsettledPartError:
             return None
+        except PermissionError as error:
+            if name in self.table.file_ids or not (
+                self.identifier.should_follow and self.source.is_directory
+            ):
+                raise
+            # A change of mode keeps the signature, so the file is not recorded as exhausted.
+            self.notices.report_once(f"{name} is not read until access is permitted: {error}")
+            return None
         if entry is None:
             self._exhausted[name] = visit
         elif original_name := self._parts.find_original_name(name):
