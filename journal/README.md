@@ -762,3 +762,19 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A spare's hung disk leaves a halted job without a leader (open)](bugs/hung-spare-blocks-halted-job.md)
 - [`rollback --retrain` filled the queue with large batches](bugs/retraining-fills-pending-bytes.md)
 - [A silent name server delays every new connection (open)](bugs/silent-name-server-stalls-recovery.md)
+- [A coordinator's batch write error outlasted the full disk](bugs/batch-error-outlasts-full-disk.md)
+- [A checkpoint's write error outlasted the copy that replaced it](bugs/checkpoint-error-outlasts-copy.md)
+- [A restart did not end a drain after the leader's clock was set back (open)](bugs/clock-step-keeps-worker-released.md)
+- [A worker that was released during its imports rejoined](bugs/drain-during-imports.md)
+- [Rows of the category `Average` were dropped if their time was missing](bugs/feed-category-dropped-as-summary.md)
+- [A `.zip` file that was still arriving stopped `feed --follow`](bugs/feed-incomplete-zip-stops-feed.md)
+- [A column of numbers named `num_comments` was text](bugs/feed-numeric-comments-column-is-text.md)
+- [Each read of a wide table cost the square of its 32-bit counters](bugs/feed-quadratic-in-counters.md)
+- [A cell of over 131,072 characters stops the feed (open)](bugs/feed-refuses-long-cell.md)
+- [A member that is being appended to a compressed file stops the feed (open)](bugs/feed-stops-at-appended-member.md)
+- [Another user's `gzip` stopped `feed --follow`](bugs/feed-unreadable-copy-stops-feed.md)
+- [The job is called healthy just after `history choose` has abandoned every copy (open)](bugs/healthy-after-history-choice.md)
+- [Coordinators ask for running workers of another history, and `history choose` can elect no leader (open)](bugs/start-gate-hides-other-history.md)
+- [`feed --steps` cannot always resume with a producer's certificate (open)](bugs/steps-feed-needs-operator-certificate.md)
+- [A stream ignores its time table (open)](bugs/stream-ignores-time-table.md)
+- [A transient error in the build of a stage made a worker refuse the job until its restart (open)](bugs/transient-build-error-refuses-job.md)

@@ -514,23 +514,3 @@ def test_rotated_copy_with_a_few_middle_rows_is_not_fed(trial):
     with contextlib.suppress(SourceChangedError):
         trial.run_feed(rows_per_batch=10)
     assert trial.list_indices() == list(range(500))
-
-
-@pytest.mark.xfail(raises=SourceChangedError, strict=True, reason="feed-appended-gzip-stops-feed.md")
-def test_open_member_of_a_fed_gzip_file_is_awaited(tmp_path, monkeypatch):
-    trial, path = Trial(tmp_path, monkeypatch), tmp_path / "spool" / "a.csv.gz"
-    data, member = (
-        gzip.compress(text.encode()) for text in (HEADER + format_rows(0, 10), format_rows(10, 20))
-    )
-    path.write_bytes(data)
-    contents = [data + member[:-12], data + member]
-
-    def write_next_content(_):
-        if not contents:
-            raise CrashError
-        path.write_bytes(contents.pop(0))
-
-    monkeypatch.setattr(source_reader, "time", SimpleNamespace(sleep=write_next_content))
-    with pytest.raises(CrashError):
-        trial.run_feed(should_follow=True)
-    assert trial.cluster.list_values() == list(range(1000, 1020))

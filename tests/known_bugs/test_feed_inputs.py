@@ -1,11 +1,8 @@
 """Files that are still being written, and tables whose rows or columns the feed misreads."""
 
 import bz2
-import errno
 import gzip
-import io
 import lzma
-import zipfile
 
 import numpy as np
 import pytest
@@ -15,7 +12,7 @@ from livestage.feed.sources import FileSource, SourceChangedError
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import compute_totals, format_time, write_table
-from tests.feed.receivers import HEADER, JOB, CrashError, FakeCluster, ValueModel, feed_source, format_rows
+from tests.feed.receivers import HEADER, JOB, CrashError, FakeCluster, feed_source, format_rows
 from tests.feed.test_feed import run_feed
 from tests.known_bugs.triggers import parametrize_trigger
 
@@ -58,47 +55,6 @@ def test_follow_waits_for_a_member_that_is_being_appended(source_directory, suff
     path.write_bytes(compress((HEADER + format_rows(0, 20)).encode()))
     actions = list_appends(path, compress(format_rows(20, 40).encode()), has_trigger)
     assert follow_directory(source_directory, actions) == list(range(1000, 1040))
-
-
-@parametrize_trigger("the archive is opened before the reader counts as following", raises=InvalidInputError)
-def test_follow_waits_for_an_incomplete_zip(source_directory, has_trigger):
-    with zipfile.ZipFile(data := io.BytesIO(), "w") as archive:
-        archive.writestr("a.csv", HEADER + format_rows(0, 20))
-    actions = list_appends(source_directory / "a.csv.zip", data.getvalue(), has_trigger)
-    assert follow_directory(source_directory, actions) == list(range(1000, 1020))
-
-
-@parametrize_trigger("gzip's output has mode 0600 until it is complete", raises=PermissionError)
-def test_follow_waits_for_a_copy_that_is_not_readable_yet(source_directory, monkeypatch, has_trigger):
-    path, copy_path = source_directory / "a.csv", source_directory / "a.csv.gz"
-    path.write_text(HEADER + format_rows(0, 20))
-
-    def open_as_other_user(name, *arguments, **options):
-        if has_trigger and name == str(copy_path) and path.exists():
-            raise PermissionError(errno.EACCES, "Permission denied", name)
-        return open(name, *arguments, **options)
-
-    monkeypatch.setattr(sources, "open", open_as_other_user, raising=False)
-    actions = [lambda: copy_path.write_bytes(gzip.compress(path.read_bytes())), path.unlink]
-    assert follow_directory(source_directory, actions) == list(range(1000, 1020))
-
-
-@parametrize_trigger("only the first three rows, and only dates, show that a label is a category")
-def test_category_of_earlier_rows_is_fed_without_its_time(tmp_path, has_trigger):
-    label = "Average" if has_trigger else "Fair"
-    rows = [(label if index % 2 else "Good", 1718323200 + index, index) for index in range(11)]
-    path = write_table(tmp_path / "a.csv", "rating,timestamp,value", [*rows, (label, "", 11)])
-    feed_source(FileSource(path), cluster := FakeCluster(), [])
-    assert cluster.list_values() == list(range(12))
-
-
-@parametrize_trigger("a column that is named like a comment is text, whatever its cells")
-def test_numbers_in_a_column_named_like_a_comment_are_floats(tmp_path, monkeypatch, has_trigger):
-    name = "num_comments" if has_trigger else "num_replies"
-    monkeypatch.setattr(ValueModel, "build_batch", lambda _, rows: {"value": (2 * rows[name]).to_numpy(int)})
-    path = write_table(tmp_path / "a.csv", f"post,{name}", enumerate(range(10, 14)))
-    feed_source(FileSource(path), cluster := FakeCluster(), [])
-    assert cluster.list_values() == [20, 22, 24, 26]
 
 
 @parametrize_trigger("the csv module limits a cell to 131,072 characters", raises=InvalidInputError)
