@@ -778,3 +778,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`feed --steps` cannot always resume with a producer's certificate (open)](bugs/steps-feed-needs-operator-certificate.md)
 - [A stream ignores its time table (open)](bugs/stream-ignores-time-table.md)
 - [A transient error in the build of a stage made a worker refuse the job until its restart (open)](bugs/transient-build-error-refuses-job.md)
+- [A copy hid the write error of a disk that had no room for a step record](bugs/copy-hides-record-error.md)

@@ -1,6 +1,6 @@
 """P4: a learner's write error ends when a later copy has written more than the failed ones.
 
-O3: a finished copy ends the errors of the checkpoint and the step records that it replaces.
+O3: a finished copy ends the error of the checkpoint that it replaces, but hides none of a step record.
 """
 
 import errno
@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import pytest
 
-from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY
+from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY, RECORD_DIRECTORY
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.node import Node
 from tests.simulation.scenarios import stop_feed, wait_for_setup
@@ -60,19 +60,23 @@ def test_write_error_remains_while_each_copy_fills_the_disk(monkeypatch: pytest.
         assert not simulation.scheduler.run_until(lambda: not has_write_error(), 15)
 
 
+def fail_writes(monkeypatch: pytest.MonkeyPatch, node: Node, directory: str) -> None:
+    write_data = node.disk.write
+
+    def write_elsewhere(path: str, offset: int, parts: list[bytes]) -> None:
+        if path.startswith(directory):
+            raise OSError(errno.ENOSPC, "No space left on device", path)
+        write_data(path, offset, parts)
+
+    monkeypatch.setattr(node.disk, "write", write_elsewhere)
+
+
 def test_copy_ends_the_write_errors_of_the_files_that_it_replaces(monkeypatch: pytest.MonkeyPatch) -> None:
     with create_simulation(settings=Settings(server_count=6)) as simulation:
         simulation.warm_up()
         cluster, scheduler = simulation.cluster, simulation.scheduler
         node = cluster.get_holders(0)[0]
-        write_data = node.disk.write
-
-        def write_except_checkpoints(path: str, offset: int, parts: list[bytes]) -> None:
-            if path.startswith(CHECKPOINT_DIRECTORY):
-                raise OSError(errno.ENOSPC, "No space left on device", path)
-            write_data(path, offset, parts)
-
-        monkeypatch.setattr(node.disk, "write", write_except_checkpoints)
+        fail_writes(monkeypatch, node, CHECKPOINT_DIRECTORY)
         assert scheduler.run_until(lambda: "cannot write a checkpoint" in get_problem(simulation, node), 120)
         monkeypatch.undo()
         node.disk.is_full = True
@@ -86,3 +90,19 @@ def test_copy_ends_the_write_errors_of_the_files_that_it_replaces(monkeypatch: p
         assert scheduler.coverage["copy_finished"] > copy_count
         assert get_problem(simulation, node) == ""
         assert node in cluster.get_holders(0)
+
+
+def test_record_error_remains_after_a_copy_while_no_record_fits(monkeypatch: pytest.MonkeyPatch) -> None:
+    with create_simulation(settings=Settings(server_count=6)) as simulation:
+        simulation.warm_up()
+        scheduler, node = simulation.scheduler, simulation.cluster.get_holders(0)[0]
+        fail_writes(monkeypatch, node, RECORD_DIRECTORY)
+        wait_for_setup(simulation, lambda: "step record" in get_problem(simulation, node), "a failed record")
+        node.disk.is_full = True  # Postpones the copy until the head is constant.
+        scheduler.run_for(20)
+        stop_feed(simulation)
+        copy_count = scheduler.coverage.get("copy_finished", 0)
+        node.disk.is_full = False
+        wait_for_setup(simulation, lambda: scheduler.coverage.get("copy_finished", 0) > copy_count, "a copy")
+        scheduler.run_for(10)
+        assert "cannot write a step record" in get_problem(simulation, node)

@@ -349,7 +349,7 @@ class StageSession:
         checkpointer = self._keeper.checkpointer
         self._prefetch_records()
         if (copied := catch_up.continue_copy(view, self._describe_state(), self._commits)) is not None:
-            self._keeper.adopt_copy(copied[0], view.head)
+            self._keeper.adopt_copy(copied[0])
             stepper.load_state(*copied)
         if (version := self._choose_checkpoint()) is not None:
             if checkpointer.is_available and not catch_up.is_copy_active:

@@ -52,12 +52,10 @@ class StateKeeper:
                 version, image, ReplayCost(first_step, self.records.record_bytes, step_compute_s)
             )
 
-    def adopt_copy(self, version: int, head: int) -> None:
-        """A write that the copy makes unnecessary is not retried, so its error ends here."""
+    def adopt_copy(self, version: int) -> None:
+        """A copy is a synced checkpoint. It does not show that a step record, which may be larger, fits."""
         self.checkpointer.replace_checkpoints(version)
         self._context.report.clear_write_errors(FileKind.CHECKPOINT)
-        if version >= head:  # Otherwise the write of the next step's record shows whether the error remains.
-            self._context.report.clear_write_errors(FileKind.STEP_RECORD)
         self._schedule.start_interval(is_staggered=True)
 
     def adopt_backfill(self, version: int) -> None:
