@@ -779,6 +779,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A stream ignores its time table (open)](bugs/stream-ignores-time-table.md)
 - [A transient error in the build of a stage made a worker refuse the job until its restart (open)](bugs/transient-build-error-refuses-job.md)
 - [A copy hid the write error of a disk that had no room for a step record](bugs/copy-hides-record-error.md)
-- [A grand total without a time is fed if earlier totals have one](bugs/feed-grand-total-is-fed.md)
+- [A grand total without a time was fed if earlier totals had one](bugs/feed-grand-total-is-fed.md)
 - [`copytruncate` of an unread file with one row stops `feed --follow`](bugs/feed-single-row-copytruncate.md)
 - [Another user's `gzip` of a file that was just renamed stops `feed --follow`](bugs/feed-unreadable-copy-of-renamed-file.md)

@@ -11,7 +11,7 @@ from livestage.feed.csv_reader.records import RecordReader, RecordReaderState
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import format_time, write_table
-from tests.feed.receivers import HEADER, FakeCluster, ValueModel, append_text, feed_source, format_rows
+from tests.feed.receivers import HEADER, JOB, FakeCluster, ValueModel, append_text, feed_source, format_rows
 
 
 @pytest.fixture(autouse=True)
@@ -140,14 +140,47 @@ def test_label_of_an_earlier_data_row_is_no_subtotal():
 @pytest.mark.parametrize("rows_per_read", [1, 9])
 def test_category_of_an_earlier_row_with_a_time_is_no_summary(tmp_path, first_index, rows_per_read):
     path, cluster = write_table(tmp_path / "a.csv", "rating,timestamp,value", []), FakeCluster()
+    log_paths = [tmp_path / "log.jsonl"]
     for index in range(9):
         rating = "Average" if index in (first_index, 7) else "Good"
         append_text(path, f"{rating},{'' if index == 7 else 1718323200 + index},{index}\n")
         if index == 8:
             append_text(path, "Sum,,36\n")
         if (index + 1) % rows_per_read == 0:
-            feed_source(sources.FileSource(path), cluster, [tmp_path / "log.jsonl"], rows_per_batch=1)
+            if index == max(7, rows_per_read - 1):
+                with pytest.raises(InvalidInputError, match=r"line 9.*or a category.*--text-column rating"):
+                    feed_source(sources.FileSource(path), cluster, log_paths, rows_per_batch=1)
+            options = {"text_columns": ("rating",)} if index >= 7 else {}
+            feed_source(sources.FileSource(path), cluster, log_paths, rows_per_batch=1, **options)
     assert cluster.list_values() == list(range(9))
+
+
+def write_report(path, total_rows):
+    """Write four sites and their total for each time, and then `total_rows`."""
+    sites = ["A", "B", "C", "D", "LEEDS Total"]
+    rows = [(site, format_time(index), 100 + index * 7 % 13) for index in range(40) for site in sites]
+    return write_table(path, "site,time,value", [*rows, *total_rows])
+
+
+def test_grand_total_after_timed_totals_is_not_fed(tmp_path):
+    path, cluster, log_paths = write_report(tmp_path / "a.csv", []), FakeCluster(), [tmp_path / "log.jsonl"]
+    feed_source(sources.FileSource(path), cluster, log_paths, rows_per_batch=1)
+    values = cluster.list_values()
+    append_text(path, "LEEDS Total,,9999\n")
+    with pytest.raises(InvalidInputError, match=r"line 202.*summary or a category.*Delete the line"):
+        feed_source(sources.FileSource(path), cluster, log_paths, rows_per_batch=1)
+    write_report(path, [("A", format_time(40), 7)])
+    feed_source(sources.FileSource(path), cluster, log_paths, rows_per_batch=1)
+    assert cluster.list_values() == [*values, 7]
+
+
+def test_forecaster_skips_a_grand_total_after_timed_totals(tmp_path):
+    path, cluster, control = write_report(tmp_path / "a.csv", []), FakeCluster(), FakeCluster()
+    feed_source(sources.FileSource(path), control, [], job=JOB)
+    append_text(path, "LEEDS Total,,9999\n")
+    _, notices = feed_source(sources.FileSource(path), cluster, [], job=JOB)
+    assert cluster.batches == control.batches != []
+    assert "a.csv: the summary row 'LEEDS Total' is skipped" in notices
 
 
 @pytest.mark.parametrize(("label_index", "row_count"), [(1, 7), (4, 6)])
@@ -157,9 +190,14 @@ def test_category_after_legacy_rows_does_not_depend_on_where_parsing_starts(labe
     reader = RecordReader("a.csv", CsvOptions(), Notices(), None, lambda: None)
     reader.read_records(legacy_text.encode())
     legacy_state = RecordReaderState(*structs.astuple(reader.get_state())[:-2])
-    reader = RecordReader("a.csv", CsvOptions(), Notices(), legacy_state, lambda: None)
+    reader = RecordReader(
+        "a.csv", CsvOptions(text_columns=("rating",)), Notices(), legacy_state, lambda: None
+    )
     assert 6 + len(reader.read_records(new_text.encode())) == row_count
-    assert len(read_first_cells(legacy_text + new_text, legacy_row_count=6)) == row_count
+    assert (
+        len(read_first_cells(legacy_text + new_text, legacy_row_count=6, text_columns=("rating",)))
+        == row_count
+    )
 
 
 def test_subtotal_after_any_row_without_a_date_is_refused():

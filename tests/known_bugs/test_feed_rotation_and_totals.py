@@ -1,6 +1,5 @@
-"""Totals of a report, and rotations that the feed scans while they are in progress."""
+"""Rotations that the feed scans while they are in progress."""
 
-import contextlib
 import gzip
 import os
 from unittest import mock
@@ -9,13 +8,9 @@ import pytest
 
 from livestage.feed import sources
 from livestage.feed.sources import FileSource, SourceChangedError
-from livestage.protocol.errors import InvalidInputError
-from tests.feed.csv_files import format_time, write_table
-from tests.feed.receivers import HEADER, JOB, CrashError, FakeCluster, append_text, feed_source, format_rows
+from tests.feed.receivers import HEADER, CrashError, FakeCluster, append_text, format_rows
 from tests.feed.test_feed import run_feed
 from tests.known_bugs.triggers import parametrize_trigger
-
-GRAND_TOTAL = 9999
 
 
 @pytest.fixture(autouse=True)
@@ -35,28 +30,6 @@ def follow_directory(directory, actions):
     with pytest.raises(CrashError):
         run_feed(directory.parent, FileSource(directory), cluster, actions=actions)
     return cluster.list_values()
-
-
-def write_report(path, has_timed_totals):
-    """Write four sites for each time, optionally their total, and a last total without a time."""
-    sites = ["A", "B", "C", "D", *["LEEDS Total"] * has_timed_totals]
-    rows = [(site, format_time(index), 100 + index * 7 % 13) for index in range(40) for site in sites]
-    return write_table(path, "site,time,value", [*rows, ("LEEDS Total", "", GRAND_TOTAL)])
-
-
-@parametrize_trigger("a total with a time makes its label a category")
-def test_grand_total_after_timed_totals_is_not_fed(tmp_path, has_trigger):
-    path, cluster = write_report(tmp_path / "a.csv", has_trigger), FakeCluster()
-    with contextlib.suppress(InvalidInputError):  # A refusal of the ambiguous row is correct too.
-        feed_source(FileSource(path), cluster, [], rows_per_batch=1)
-    assert GRAND_TOTAL not in cluster.list_values()
-
-
-@parametrize_trigger("a total with a time makes its label a category", raises=InvalidInputError)
-def test_forecaster_skips_a_grand_total_after_timed_totals(tmp_path, has_trigger):
-    path, cluster = write_report(tmp_path / "a.csv", has_trigger), FakeCluster()
-    feed_source(FileSource(path), cluster, [], job=JOB)
-    assert cluster.batches
 
 
 @parametrize_trigger("the scan opens each new file if a fed one has moved", raises=PermissionError)

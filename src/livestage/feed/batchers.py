@@ -40,6 +40,8 @@ class Batcher(abc.ABC):
 
     min_rebuild_version = 2
     """The oldest read log version whose release made the same batches from the same rows."""
+    requires_times = False
+    """Whether a row without a time is unusable."""
 
     def __init__(self, options: CsvOptions, rows_per_batch: int, notices: Notices) -> None:
         self.options = options

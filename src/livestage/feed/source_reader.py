@@ -62,7 +62,9 @@ class SourceReader:
         options: CsvOptions,
         select_columns: ColumnSelector,
         notices: Notices,
+        requires_times: bool = False,
     ) -> None:
+        self._requires_times = requires_times
         self.source = source
         self.options = options
         self.select_columns = select_columns
@@ -312,6 +314,7 @@ class SourceReader:
                 self.table.header_histories.get,
                 decisions,
                 row_index,
+                self._requires_times,
             )
 
         def is_following() -> bool:
@@ -329,9 +332,13 @@ class SourceReader:
 
 
 def read_all_rows(
-    source: Source, options: CsvOptions, select_columns: ColumnSelector, notices: Notices
+    source: Source,
+    options: CsvOptions,
+    select_columns: ColumnSelector,
+    notices: Notices,
+    requires_times: bool = False,
 ) -> Iterator[Rows]:
     """A fixed data set has all rows of its files, also those in which two exports overlap."""
-    reader = SourceReader(source, options, select_columns, notices)
+    reader = SourceReader(source, options, select_columns, notices, requires_times)
     reader.identifier.may_files_overlap = True
     return (entry.rows for entry in reader.iterate_entries() if entry)

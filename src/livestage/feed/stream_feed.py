@@ -42,7 +42,9 @@ class StreamFeed:
         job_revision: int,
         declarations: Declarations,
     ) -> None:
-        self._reader = SourceReader(source, batcher.options, batcher.select_columns, batcher.notices)
+        self._reader = SourceReader(
+            source, batcher.options, batcher.select_columns, batcher.notices, batcher.requires_times
+        )
         self._reader.identifier.declarations = declarations
         self._table = self._reader.table
         self._job_revision = job_revision

@@ -39,6 +39,7 @@ class WindowBatcher(Batcher):
     """
 
     min_rebuild_version = 5
+    requires_times = True
 
     def __init__(
         self,

@@ -88,7 +88,9 @@ class SeriesDataset:
 
     def load_series(self, source: Source) -> list[Series]:
         """Return the series of `source` that are long enough to train on. All rows decide the roles."""
-        parts = list(read_all_rows(source, self._options, self.select_columns, self._notices))
+        parts = list(
+            read_all_rows(source, self._options, self.select_columns, self._notices, requires_times=True)
+        )
         store = self.inspect_rows(parts)
         store.check_time_notations()
         for rows in parts:
@@ -294,7 +296,9 @@ class SeriesDataset:
 
         if source.is_seekable and {column.name for column in zone_columns.values()} - names:
             with contextlib.suppress(InvalidInputError, OSError):  # The feed reports them if it reads there.
-                for rows in read_all_rows(source, self._options, select_zones, Notices(lambda _: None)):
+                for rows in read_all_rows(
+                    source, self._options, select_zones, Notices(lambda _: None), requires_times=True
+                ):
                     names.update(name for name, cells in rows.columns.items() if has_shifting_zone(cells))
         return names
 

@@ -95,7 +95,9 @@ class RecordReader:
         find_earlier_header: HeaderFinder,
         legacy_row_count: int = 0,
         max_sample_count: int | None = None,
+        requires_times: bool = False,
     ) -> None:
+        self._requires_times = requires_times
         self._max_sample_count = max_sample_count
         self._legacy_row_count = legacy_row_count
         self._find_earlier_header = find_earlier_header
@@ -149,7 +151,9 @@ class RecordReader:
         lines, first_line_number = list(self._lines), self._consumed_line_count + 1
         records = self._split_records(self.header.delimiter, is_end)
         text_names = set(map(normalize_name, self._options.text_columns + self._options.id_columns))
-        summaries = SummaryFinder(self.header.names, [item.cells for item in self.header.sample], text_names)
+        summaries = SummaryFinder(
+            self.header.names, [item.cells for item in self.header.sample], text_names, self._requires_times
+        )
         data_records: list[Record] = []
         for record in records:
             may_be_summary = len(data_records) >= self._legacy_row_count and self._block_titles is None

@@ -42,10 +42,19 @@ class SummaryFinder:
     """
 
     def __init__(
-        self, names: Sequence[str], sample: Sequence[Sequence[str]], text_names: Collection[str]
+        self,
+        names: Sequence[str],
+        sample: Sequence[Sequence[str]],
+        text_names: Collection[str],
+        requires_times: bool,
     ) -> None:
-        """`text_names` are the columns whose cells the user has declared to be data."""
+        """`text_names` are the columns whose cells the user has declared to be data.
+
+        With `requires_times`, the consumer cannot use a row without a time, so its label is not ambiguous.
+        """
         self._names = names
+        self._text_names = text_names
+        self._requires_times = requires_times
         filled = {index: cell for index, cell in enumerate(sample[0][: len(names)]) if not is_missing(cell)}
         self._time_indices = [i for i in filled if is_date(filled[i]) or TIME_NAME.fullmatch(names[i])]
         self._is_time_required = any(
@@ -105,9 +114,13 @@ class SummaryFinder:
         for index, text in texts.items():
             is_total = _TOTAL_LABEL.fullmatch(text) is not None
             if self._is_time_required:
-                is_category = text in history.labels or text in self._sample_labels
+                is_ambiguous = not (is_total or self._requires_times) and (
+                    text in history.labels or text in self._sample_labels
+                )
+                is_category = is_ambiguous and self._names[index] in self._text_names
                 is_summary = is_total or (text == first_cell and _is_label(text) and not is_category)
             else:
+                is_ambiguous = not is_total or history.has_optional_text or not self._has_evidence(index)
                 is_summary = (
                     text == first_cell
                     and len(texts) == 1
@@ -115,9 +128,7 @@ class SummaryFinder:
                     and (is_total or _is_group_total(text, index, previous_cells))
                 )
             if is_summary and index not in self._category_indices:
-                if not self._is_time_required and (
-                    not is_total or history.has_optional_text or not self._has_evidence(index)
-                ):
+                if is_ambiguous:
                     raise InvalidInputError(
                         f"{text!r} marks either a summary or a category. Delete the line if it is a summary, "
                         f"and otherwise pass --text-column {self._names[index]}"

@@ -126,10 +126,12 @@ class TableReader:
         find_history: Callable[[tuple[str, ...]], HeaderHistory | None] = lambda _: None,
         decisions: ParserDecisions | None = None,
         row_index: int = 0,
+        requires_times: bool = False,
     ) -> None:
         """The next `legacy_row_count` rows are parsed with `Header.is_legacy`.
 
         `find_history` takes the titles. `row_index` is that of the next row in the file.
+        `requires_times` is that of `SummaryFinder`.
         """
         self._find_history = find_history
         self.decisions = decisions or ParserDecisions()
@@ -153,6 +155,7 @@ class TableReader:
             find_earlier_header,
             legacy_row_count,
             self.decisions.sample_count,
+            requires_times,
         )
         self._records: list[Record] = []
         self._legacy_rows: Rows | None = None
