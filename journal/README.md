@@ -771,7 +771,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A column of numbers named `num_comments` was text](bugs/feed-numeric-comments-column-is-text.md)
 - [Each read of a wide table cost the square of its 32-bit counters](bugs/feed-quadratic-in-counters.md)
 - [A cell of over 131,072 characters stops the feed (open)](bugs/feed-refuses-long-cell.md)
-- [A member that is being appended to a compressed file stops the feed (open)](bugs/feed-stops-at-appended-member.md)
+- [A member that is being appended to a compressed file stopped the feed](bugs/feed-stops-at-appended-member.md)
 - [Another user's `gzip` stopped `feed --follow`](bugs/feed-unreadable-copy-stops-feed.md)
 - [The job is called healthy just after `history choose` has abandoned every copy (open)](bugs/healthy-after-history-choice.md)
 - [Coordinators ask for running workers of another history, and `history choose` can elect no leader (open)](bugs/start-gate-hides-other-history.md)

@@ -1,22 +1,15 @@
-"""Files that are still being written, and tables whose rows or columns the feed misreads."""
-
-import bz2
-import gzip
-import lzma
+"""Tables whose rows or columns the feed misreads."""
 
 import numpy as np
 import pytest
 
 from livestage.feed import sources
-from livestage.feed.sources import FileSource, SourceChangedError
+from livestage.feed.sources import FileSource
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import compute_totals, format_time, write_table
-from tests.feed.receivers import HEADER, JOB, CrashError, FakeCluster, feed_source, format_rows
-from tests.feed.test_feed import run_feed
+from tests.feed.receivers import JOB, FakeCluster, feed_source
 from tests.known_bugs.triggers import parametrize_trigger
-
-COMPRESSORS = {"gz": gzip.compress, "bz2": bz2.compress, "xz": lzma.compress}
 
 
 @pytest.fixture(autouse=True)
@@ -28,33 +21,6 @@ def disable_settle_time(monkeypatch):
 def source_directory(tmp_path):
     (path := tmp_path / "data").mkdir()
     return path
-
-
-def append_bytes(path, data):
-    with path.open("ab") as file:
-        file.write(data)
-
-
-def follow_directory(directory, actions):
-    """Run one of `actions` after each scan, and return the submitted values."""
-    cluster = FakeCluster()
-    with pytest.raises(CrashError):
-        run_feed(directory.parent, FileSource(directory), cluster, actions=actions)
-    return cluster.list_values()
-
-
-def list_appends(path, data, is_split):
-    parts = [data[: len(data) // 2], data[len(data) // 2 :]] if is_split else [data]
-    return [lambda part=part: append_bytes(path, part) for part in parts]
-
-
-@parametrize_trigger("an incomplete last member hides the bytes before it", raises=SourceChangedError)
-@pytest.mark.parametrize("suffix", COMPRESSORS)
-def test_follow_waits_for_a_member_that_is_being_appended(source_directory, suffix, has_trigger):
-    path, compress = source_directory / f"a.csv.{suffix}", COMPRESSORS[suffix]
-    path.write_bytes(compress((HEADER + format_rows(0, 20)).encode()))
-    actions = list_appends(path, compress(format_rows(20, 40).encode()), has_trigger)
-    assert follow_directory(source_directory, actions) == list(range(1000, 1040))
 
 
 @parametrize_trigger("the csv module limits a cell to 131,072 characters", raises=InvalidInputError)

@@ -121,7 +121,13 @@ class FileIdentifier:
         return self.open_reader(start, skip_count)
 
     def iterate_bytes(self, name: str) -> Iterator[bytes]:
-        return self._source.iterate_bytes(name, self.signatures[name].inode)
+        """An incomplete member at the end of a known file does not hide the bytes that were read.
+
+        Any other file must not show more bytes than a reader gets, or a declaration would skip too few rows.
+        """
+        position = self._table.get_position(name)
+        is_known = position is not None and self._has_inode(position)
+        return self._source.iterate_bytes(name, self.signatures[name].inode, is_known)
 
     def scan_files(self) -> dict[int, InvalidInputError]:
         """List the files, and return the error of each position whose name has other content."""

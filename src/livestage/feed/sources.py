@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import io
 import lzma
 import os
 import select
@@ -11,7 +12,7 @@ import zipfile
 import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import IO, NamedTuple, Protocol
+from typing import IO, Any, NamedTuple, Protocol
 
 from livestage.feed.file_names import COMPRESSION_SUFFIX, DECOMPRESSORS, is_compressed, is_csv_name
 from livestage.feed.file_status import Signature, list_paths_open_for_writing, read_signature
@@ -96,8 +97,13 @@ class Source(Protocol):
         `FileNotFoundError`.
         """
 
-    def iterate_bytes(self, name: str, inode: int) -> Iterator[bytes]:
-        """Yield the decompressed bytes that can be read now. A pipe has none, as it is read only once."""
+    def iterate_bytes(
+        self, name: str, inode: int, should_keep_partial_chunk: bool = False
+    ) -> Iterator[bytes]:
+        """Yield the decompressed bytes that can be read now. A pipe has none, as it is read only once.
+
+        A decompression error ends them, and discards the current chunk unless `should_keep_partial_chunk`.
+        """
 
     def read_signature(self, name: str) -> Signature: ...
 
@@ -167,12 +173,16 @@ class FileSource:
                     _sync_file(file)
                 yield extent
 
-    def iterate_bytes(self, name: str, inode: int) -> Iterator[bytes]:
+    def iterate_bytes(
+        self, name: str, inode: int, should_keep_partial_chunk: bool = False
+    ) -> Iterator[bytes]:
         with (
             self._open_file(name, inode) as file,
             contextlib.suppress(*_DECOMPRESSION_ERRORS if is_compressed(name) else ()),
         ):
             stream, size = _decompress_file(name, file), _FIRST_CHUNK_BYTES
+            if should_keep_partial_chunk and is_compressed(name):
+                stream = io.BufferedReader(_DecompressiblePrefix(stream))
             while chunk := stream.read(min(size, MAX_EXTENT_BYTES)):
                 yield chunk
                 size += len(chunk)
@@ -266,7 +276,9 @@ class StreamSource:
                 yield Extent(b"", None, is_idle=True)
         yield Extent(data, None, is_end=True)
 
-    def iterate_bytes(self, name: str, inode: int) -> Iterator[bytes]:
+    def iterate_bytes(
+        self, name: str, inode: int, should_keep_partial_chunk: bool = False
+    ) -> Iterator[bytes]:
         return iter(())
 
     def read_signature(self, name: str) -> Signature:
@@ -277,6 +289,25 @@ class StreamSource:
 
     def has_writer(self, name: str) -> bool:
         return False
+
+
+class _DecompressiblePrefix(io.RawIOBase):
+    """The bytes of a decompressor up to its first error. Its own `read` discards those of the failed call."""
+
+    def __init__(self, decompressor: Any) -> None:
+        self._decompressor = decompressor
+        self._has_failed = False
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        try:
+            data = b"" if self._has_failed else self._decompressor.read1(len(buffer))
+        except _DECOMPRESSION_ERRORS:
+            data, self._has_failed = b"", True
+        buffer[: len(data)] = data
+        return len(data)
 
 
 class _LineReader:

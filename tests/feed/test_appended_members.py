@@ -1,0 +1,80 @@
+"""A writer appends a member to a compressed file that was fed."""
+
+import bz2
+import gzip
+import lzma
+
+import pytest
+
+from livestage.feed import sources
+from livestage.feed.sources import FileSource, SourceChangedError
+from livestage.protocol.errors import InvalidInputError
+from tests.feed.receivers import HEADER, CrashError, FakeCluster, format_rows
+from tests.feed.test_feed import run_feed
+
+COMPRESSORS = {"gz": gzip.compress, "bz2": bz2.compress, "xz": lzma.compress}
+
+pytestmark = pytest.mark.parametrize("suffix", COMPRESSORS)
+
+
+@pytest.fixture(autouse=True)
+def disable_settle_time(monkeypatch):
+    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+
+
+@pytest.fixture
+def path(tmp_path, suffix):
+    (path := tmp_path / "data" / f"a.csv.{suffix}").parent.mkdir()
+    path.write_bytes(COMPRESSORS[suffix]((HEADER + format_rows(0, 22)).encode()))
+    return path
+
+
+@pytest.fixture
+def member(suffix):
+    return COMPRESSORS[suffix](format_rows(22, 40).encode())
+
+
+def append_bytes(path, data):
+    with path.open("ab") as file:
+        file.write(data)
+
+
+def follow_directory(directory, cluster, actions):
+    """Run one of `actions` after each scan."""
+    with pytest.raises(CrashError):
+        run_feed(directory.parent, FileSource(directory), cluster, actions=actions)
+
+
+@pytest.mark.parametrize("max_extent_bytes", [50, 1 << 20])
+@pytest.mark.parametrize("should_restart", [False, True])
+def test_follow_waits_for_a_member_that_is_being_appended(
+    path, member, monkeypatch, should_restart, max_extent_bytes
+):
+    monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", max_extent_bytes)
+    cluster, parts = FakeCluster(), [member[start : start + 7] for start in range(0, len(member), 7)]
+    actions = [lambda part=part: append_bytes(path, part) for part in parts]
+    for run_actions in [[action] for action in actions] if should_restart else [actions]:
+        follow_directory(path.parent, cluster, run_actions)
+    assert cluster.list_values() == list(range(1000, 1040))
+
+
+def test_member_that_stays_incomplete_is_named(path, member, monkeypatch):
+    cluster, reports = FakeCluster(), []
+    follow_directory(path.parent, cluster, [])
+    append_bytes(path, member[: len(member) // 2])
+    with pytest.raises(InvalidInputError, match=f"{path.name} cannot be decompressed"):
+        run_feed(path.parent.parent, FileSource(path.parent), cluster)
+    monkeypatch.setattr(sources.Notices, "report_names", lambda _, *report: reports.append(report))
+    follow_directory(path.parent, cluster, [])
+    assert ("waiting for the rest of", [path.name]) in reports
+    follow_directory(path.parent, cluster, [lambda: append_bytes(path, member[len(member) // 2 :])])
+    assert cluster.list_values() == list(range(1000, 1040))
+
+
+def test_changed_rows_before_an_incomplete_member_are_refused(path, member, suffix):
+    cluster = FakeCluster()
+    follow_directory(path.parent, cluster, [])
+    text = HEADER + format_rows(0, 22).replace("1010", "2010")
+    path.write_bytes(COMPRESSORS[suffix](text.encode()) + member[: len(member) // 2])
+    with pytest.raises(SourceChangedError, match=f"{path.name} has changed"):
+        run_feed(path.parent.parent, FileSource(path.parent), cluster, actions=[])
