@@ -39,10 +39,10 @@ def append_bytes(path, data):
         file.write(data)
 
 
-def follow_directory(directory, cluster, actions):
+def follow_directory(directory, cluster, actions, **options):
     """Run one of `actions` after each scan."""
     with pytest.raises(CrashError):
-        run_feed(directory.parent, FileSource(directory), cluster, actions=actions)
+        run_feed(directory.parent, FileSource(directory), cluster, actions=actions, **options)
 
 
 @pytest.mark.parametrize("max_extent_bytes", [50, 1 << 20])
@@ -55,6 +55,27 @@ def test_follow_waits_for_a_member_that_is_being_appended(
     actions = [lambda part=part: append_bytes(path, part) for part in parts]
     for run_actions in [[action] for action in actions] if should_restart else [actions]:
         follow_directory(path.parent, cluster, run_actions)
+    assert cluster.list_values() == list(range(1000, 1040))
+
+
+@pytest.mark.parametrize("truncated_member_index", [0, 1])
+def test_continued_file_that_is_incomplete_repeats_no_row(path, member, suffix, truncated_member_index):
+    follow_directory(path.parent, cluster := FakeCluster(), [])
+    edited = COMPRESSORS[suffix]((HEADER + format_rows(0, 22).replace("1010", "2010")).encode())
+    path.write_bytes(
+        [edited[: len(edited) // 2], edited + member[: len(member) // 2]][truncated_member_index]
+    )
+    with pytest.raises(InvalidInputError, match="once the file is complete"):
+        follow_directory(path.parent, cluster, [], continued_files=[path.name])
+    path.write_bytes(edited + member)
+    follow_directory(path.parent, cluster, [], continued_files=[path.name])
+    assert cluster.list_values() == list(range(1000, 1040))
+
+
+def test_continued_file_that_is_complete_may_have_fewer_rows(path, member, suffix):
+    follow_directory(path.parent, cluster := FakeCluster(), [])
+    path.write_bytes(COMPRESSORS[suffix]((HEADER + format_rows(0, 15)).encode()))
+    follow_directory(path.parent, cluster, [lambda: append_bytes(path, member)], continued_files=[path.name])
     assert cluster.list_values() == list(range(1000, 1040))
 
 

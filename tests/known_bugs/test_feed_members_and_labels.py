@@ -39,17 +39,6 @@ def follow_file(path, cluster, remaining_bytes=b"", **options):
         run_feed(path.parent.parent, FileSource(path.parent), cluster, actions=actions, **options)
 
 
-@parametrize_trigger("--continue-file skips only the rows of an incomplete file that a reader gets")
-def test_continued_file_that_is_incomplete_repeats_no_row(path, has_trigger):
-    follow_file(path, cluster := FakeCluster())
-    text = HEADER + format_rows(0, 20).replace("1010", "2010")
-    size = len(MEMBER) // 2 if has_trigger else len(MEMBER)
-    path.write_bytes(gzip.compress(text.encode()) + MEMBER[:size])
-    with contextlib.suppress(InvalidInputError):  # A refusal of the incomplete file is correct too.
-        follow_file(path, cluster, MEMBER[size:], continued_files=[path.name])
-    assert cluster.list_values() in (EXPECTED_VALUES, EXPECTED_VALUES[:20])
-
-
 @parametrize_trigger("a position without content is verified by a parse", raises=InvalidInputError)
 def test_upgraded_feed_waits_for_an_incomplete_member(path, monkeypatch, has_trigger):
     create_update, cluster = read_log.Update.from_entries, FakeCluster()

@@ -223,6 +223,12 @@ class FileIdentifier:
     def _open_declared_file(self, name: str, position: Position) -> FileReader:
         reader = self._skip_read_rows(name, position)
         row_count = reader.position.prefix.row_count
+        is_incomplete = is_compressed(name) and not (reader.has_reached_end and self.signatures[name].size)
+        if is_incomplete and row_count < position.prefix.row_count:
+            raise InvalidInputError(
+                f"{name} is an incomplete compressed file, so --continue-file cannot skip its first "
+                f"{position.prefix.row_count} rows. Run the feed again once the file is complete"
+            )
         self._notices.report_once(f"--continue-file skips the first {row_count} rows of {name}")
         return reader
 

@@ -121,6 +121,8 @@ class FileReader:
         self._skip_count = skip_count
         self.has_invalid_end = False
         """The end of the file was left unread, because its writer may still make it valid."""
+        self.has_reached_end = False
+        """The source has reported the file's end, which an incomplete compressed file lacks."""
         self._source = source
         self._create_table_reader = create_table_reader
         self._notices = notices
@@ -169,6 +171,7 @@ class FileReader:
             if extent.is_idle:
                 table.check_unambiguous()
                 continue
+            self.has_reached_end = extent.is_end
             recorder = recorder or self._create_recorder(anchor)
             is_line_omitted = extent.is_partial_line or (
                 extent.is_end
