@@ -152,7 +152,11 @@ class RecordReader:
         records = self._split_records(self.header.delimiter, is_end)
         text_names = set(map(normalize_name, self._options.text_columns + self._options.id_columns))
         summaries = SummaryFinder(
-            self.header.names, [item.cells for item in self.header.sample], text_names, self._requires_times
+            self.header.names,
+            [item.cells for item in self.header.sample],
+            text_names,
+            self._requires_times,
+            self._options.time_column,
         )
         data_records: list[Record] = []
         for record in records:
