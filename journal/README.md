@@ -783,7 +783,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`copytruncate` of an unread file with one row stops `feed --follow`](bugs/feed-single-row-copytruncate.md)
 - [Another user's `gzip` of a file that was just renamed stops `feed --follow`](bugs/feed-unreadable-copy-of-renamed-file.md)
 - [`--continue-file` repeats the rows of an incomplete compressed file](bugs/feed-continued-archive-repeats-rows.md)
-- [An incomplete member stops the feed after an upgrade (open)](bugs/feed-upgrade-stops-at-incomplete-member.md)
+- [An incomplete member stops the feed after an upgrade (partly open)](bugs/feed-upgrade-stops-at-incomplete-member.md)
 - [A member of one byte, or an incomplete one with changed options, stops the feed (open)](bugs/feed-stops-at-incomplete-member.md)
 - [A grand total is fed if one of the first three rows has a label (open)](bugs/feed-grand-total-after-early-label.md)
 - [The forecaster skips labelled rows that have a time in `--time-column`](bugs/forecaster-skips-rows-with-stated-time.md)

@@ -5,8 +5,9 @@ import gzip
 import lzma
 
 import pytest
+from msgspec import structs
 
-from livestage.feed import sources
+from livestage.feed import read_log, sources
 from livestage.feed.sources import FileSource, SourceChangedError
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import HEADER, CrashError, FakeCluster, format_rows
@@ -99,3 +100,22 @@ def test_changed_rows_before_an_incomplete_member_are_refused(path, member, suff
     path.write_bytes(COMPRESSORS[suffix](text.encode()) + member[: len(member) // 2])
     with pytest.raises(SourceChangedError, match=f"{path.name} has changed"):
         run_feed(path.parent.parent, FileSource(path.parent), cluster, actions=[])
+
+
+@pytest.mark.parametrize("is_incomplete", [False, True])
+def test_upgraded_feed_waits_for_an_incomplete_member(path, suffix, monkeypatch, is_incomplete):
+    path.write_bytes(COMPRESSORS[suffix]((HEADER + format_rows(0, 20)).encode()))
+    member = COMPRESSORS[suffix](format_rows(20, 40).encode())
+    create_update, cluster = read_log.Update.from_entries, FakeCluster()
+
+    def create_legacy_update(positions, entries):
+        return create_update({i: structs.replace(p, content=None) for i, p in positions.items()}, entries)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(read_log, "READ_LOG_FORMAT_VERSION", 3)
+        patch.setattr(read_log.Update, "from_entries", create_legacy_update)
+        follow_directory(path.parent, cluster, [])
+    size = len(member) // 2 if is_incomplete else len(member)
+    append_bytes(path, member[:size])
+    follow_directory(path.parent, cluster, [lambda: append_bytes(path, member[size:])])
+    assert cluster.list_values() == list(range(1000, 1040))

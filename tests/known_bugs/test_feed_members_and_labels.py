@@ -39,9 +39,11 @@ def follow_file(path, cluster, remaining_bytes=b"", **options):
         run_feed(path.parent.parent, FileSource(path.parent), cluster, actions=actions, **options)
 
 
-@parametrize_trigger("a position without content is verified by a parse", raises=InvalidInputError)
-def test_upgraded_feed_waits_for_an_incomplete_member(path, monkeypatch, has_trigger):
+@parametrize_trigger("an upgrade parses queued rows again from the file's start", raises=InvalidInputError)
+def test_upgraded_feed_with_queued_rows_waits_for_a_member(path, monkeypatch, has_trigger):
     create_update, cluster = read_log.Update.from_entries, FakeCluster()
+    append_bytes(path, gzip.compress(format_rows(20, 22).encode()))
+    member = gzip.compress(format_rows(22, 40).encode())
 
     def create_legacy_update(positions, entries):
         return create_update({i: structs.replace(p, content=None) for i, p in positions.items()}, entries)
@@ -50,9 +52,9 @@ def test_upgraded_feed_waits_for_an_incomplete_member(path, monkeypatch, has_tri
         patch.setattr(read_log, "READ_LOG_FORMAT_VERSION", 3)
         patch.setattr(read_log.Update, "from_entries", create_legacy_update)
         follow_file(path, cluster)
-    size = len(MEMBER) // 2 if has_trigger else len(MEMBER)
-    append_bytes(path, MEMBER[:size])
-    follow_file(path, cluster, MEMBER[size:])
+    size = len(member) // 2 if has_trigger else len(member)
+    append_bytes(path, member[:size])
+    follow_file(path, cluster, member[size:])
     assert cluster.list_values() == EXPECTED_VALUES
 
 

@@ -249,7 +249,9 @@ class FileReader:
         if position.content is not None:
             return ContentRecorder(position.content, anchor.cursor.offset)
         recorder = ContentRecorder()
-        chunks = self._source.iterate_bytes(position.name, position.signature.inode)
+        chunks = self._source.iterate_bytes(
+            position.name, position.signature.inode, should_keep_partial_chunk=True
+        )
         for chunk in limit_chunks(chunks, anchor.cursor.offset):
             recorder.append_data(chunk)
         if recorder.content.size < anchor.cursor.offset:
