@@ -194,21 +194,27 @@ def test_forecaster_skips_a_grand_total_after_timed_totals(tmp_path):
     assert "a.csv: the summary row 'LEEDS Total' is skipped" in notices
 
 
-@pytest.mark.parametrize(("label_index", "row_count"), [(1, 7), (4, 6)])
-def test_category_after_legacy_rows_does_not_depend_on_where_parsing_starts(label_index, row_count):
+@pytest.mark.parametrize(
+    ("label_index", "options", "row_count"),
+    [(1, {}, None), (4, {}, 6), (1, {"text_columns": ("rating",)}, 7), (4, {"text_columns": ("rating",)}, 6)],
+)
+def test_category_after_legacy_rows_does_not_depend_on_where_parsing_starts(label_index, options, row_count):
+    """A `row_count` of `None` means that the last row is refused as ambiguous."""
     rows = [f"{'Average' if index == label_index else 'Good'},{index},1\n" for index in range(6)]
     legacy_text, new_text = "rating,time,load\n" + "".join(rows), "Average,,1\n"
     reader = RecordReader("a.csv", CsvOptions(), Notices(), None, lambda: None)
     reader.read_records(legacy_text.encode())
     legacy_state = RecordReaderState(*structs.astuple(reader.get_state())[:-2])
-    reader = RecordReader(
-        "a.csv", CsvOptions(text_columns=("rating",)), Notices(), legacy_state, lambda: None
-    )
-    assert 6 + len(reader.read_records(new_text.encode())) == row_count
-    assert (
-        len(read_first_cells(legacy_text + new_text, legacy_row_count=6, text_columns=("rating",)))
-        == row_count
-    )
+    reader = RecordReader("a.csv", CsvOptions(**options), Notices(), legacy_state, lambda: None)
+    for count_rows in (
+        lambda: 6 + len(reader.read_records(new_text.encode())),
+        lambda: len(read_first_cells(legacy_text + new_text, legacy_row_count=6, **options)),
+    ):
+        if row_count is None:
+            with pytest.raises(InvalidInputError, match=r"line 8.*summary or a category"):
+                count_rows()
+        else:
+            assert count_rows() == row_count
 
 
 def test_subtotal_after_any_row_without_a_date_is_refused():
