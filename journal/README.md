@@ -786,6 +786,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An incomplete member stops the feed after an upgrade (partly open)](bugs/feed-upgrade-stops-at-incomplete-member.md)
 - [A member of one byte, or an incomplete one with changed options, stops the feed (open)](bugs/feed-stops-at-incomplete-member.md)
 - [A grand total is fed if one of the first three rows has a label (open)](bugs/feed-grand-total-after-early-label.md)
-- [The forecaster skips labelled rows that have a time in `--time-column`](bugs/forecaster-skips-rows-with-stated-time.md)
+- [The forecaster skips labelled rows that have a time in `--time-column` (open)](bugs/forecaster-skips-rows-with-stated-time.md)
 - [No option feeds an ambiguous label in a column without a name (open)](bugs/feed-ambiguous-label-in-unnamed-column.md)
-- [The forecaster uses a total that has a number in `--time-column` (open)](bugs/forecaster-uses-total-with-stated-time.md)
+- [The forecaster used a total that had a number in `--time-column`](bugs/forecaster-uses-total-with-stated-time.md)

@@ -10,7 +10,7 @@ from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.csv_reader.records import RecordReader, RecordReaderState
 from livestage.feed.notices import Notices
 from livestage.protocol.errors import InvalidInputError
-from tests.feed.csv_files import compute_traffic, format_time, write_table
+from tests.feed.csv_files import format_time, write_table
 from tests.feed.receivers import HEADER, JOB, FakeCluster, ValueModel, append_text, feed_source, format_rows
 
 
@@ -172,17 +172,6 @@ def test_grand_total_after_timed_totals_is_not_fed(tmp_path):
     write_report(path, [("A", format_time(40), 7)])
     feed_source(sources.FileSource(path), cluster, log_paths, rows_per_batch=1)
     assert cluster.list_values() == [*values, 7]
-
-
-@pytest.mark.parametrize("label", ["Average", "LEEDS Total", "Total", "Middle"])
-@pytest.mark.parametrize("summary_rows", [[], [("Average", "", "", 9999)]])
-def test_forecaster_keeps_a_labelled_row_that_has_its_stated_time(tmp_path, label, summary_rows):
-    sites = ["North", label]
-    rows = [(site, i, 20 if i < 40 else "", compute_traffic(i)) for i in range(60) for site in sites]
-    path = write_table(tmp_path / "a.csv", "site,poll,t,traffic", [*rows, *summary_rows])
-    options = {"time_column": "Poll", "id_columns": ("site",), "value_columns": ("traffic",)}
-    batcher, _ = feed_source(sources.FileSource(path), FakeCluster(), [], job=JOB, **options)
-    assert batcher.row_count == len(rows)
 
 
 def test_forecaster_skips_a_grand_total_after_timed_totals(tmp_path):

@@ -9,8 +9,8 @@ from msgspec import structs
 from livestage.feed import read_log, sources
 from livestage.feed.sources import FileSource
 from livestage.protocol.errors import InvalidInputError
-from tests.feed.csv_files import format_time, write_table
-from tests.feed.receivers import HEADER, CrashError, FakeCluster, feed_source, format_rows
+from tests.feed.csv_files import compute_traffic, format_time, write_table
+from tests.feed.receivers import HEADER, JOB, CrashError, FakeCluster, feed_source, format_rows
 from tests.feed.test_appended_members import append_bytes
 from tests.feed.test_feed import run_feed
 from tests.known_bugs.triggers import parametrize_trigger
@@ -85,6 +85,16 @@ def test_grand_total_after_an_early_timed_total_is_not_fed(tmp_path, label_index
     with contextlib.suppress(InvalidInputError):  # A refusal of the ambiguous row is correct too.
         feed_source(FileSource(path), cluster, [], rows_per_batch=1)
     assert GRAND_TOTAL not in cluster.list_values()
+
+
+@parametrize_trigger("the search for summaries ignores --time-column")
+def test_forecaster_keeps_a_labelled_row_that_has_its_stated_time(tmp_path, has_trigger):
+    sites = ["North", "Average" if has_trigger else "Middle"]
+    rows = [(site, i, 20 if i < 40 else "", compute_traffic(i)) for i in range(60) for site in sites]
+    path = write_table(tmp_path / "a.csv", "site,poll,t,traffic", rows)
+    options = {"time_column": "poll", "id_columns": ("site",), "value_columns": ("traffic",)}
+    batcher, _ = feed_source(FileSource(path), FakeCluster(), [], job=JOB, **options)
+    assert batcher.row_count == len(rows)
 
 
 @parametrize_trigger("the error does not quote an empty column name")

@@ -152,11 +152,7 @@ class RecordReader:
         records = self._split_records(self.header.delimiter, is_end)
         text_names = set(map(normalize_name, self._options.text_columns + self._options.id_columns))
         summaries = SummaryFinder(
-            self.header.names,
-            [item.cells for item in self.header.sample],
-            text_names,
-            self._requires_times,
-            self._options.time_column,
+            self.header.names, [item.cells for item in self.header.sample], text_names, self._requires_times
         )
         data_records: list[Record] = []
         for record in records:

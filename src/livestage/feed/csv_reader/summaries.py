@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 from livestage.feed.csv_reader.cells import is_missing
 from livestage.feed.csv_reader.numbers import is_number
-from livestage.feed.csv_reader.options import normalize_name, normalize_percent_name
 from livestage.feed.csv_reader.times import TIME_NAME, is_date
 from livestage.protocol.errors import InvalidInputError
 
@@ -48,12 +47,10 @@ class SummaryFinder:
         sample: Sequence[Sequence[str]],
         text_names: Collection[str],
         requires_times: bool,
-        time_column: str | None,
     ) -> None:
         """`text_names` are the columns whose cells the user has declared to be data.
 
         With `requires_times`, the consumer cannot use a row without a time, so its label is not ambiguous.
-        It then takes the time from `time_column`, the value of `--time-column`, if that is set.
         """
         self._names = names
         self._text_names = text_names
@@ -62,11 +59,6 @@ class SummaryFinder:
         self._time_indices = [i for i in filled if is_date(filled[i]) or TIME_NAME.fullmatch(names[i])]
         self._is_time_required = any(
             TIME_NAME.fullmatch(names[i]) and not names[i].startswith("end") for i in filled
-        )
-        self._stated_time_index = (
-            _find_column_index(names, time_column)
-            if time_column and requires_times and self._is_time_required
-            else None
         )
         self._text_indices = [i for i in filled if not is_number(filled[i])]
         self._category_indices = {
@@ -112,9 +104,6 @@ class SummaryFinder:
         """
         if is_row_count(cells):
             return cells[0]
-        time_index = self._stated_time_index
-        if time_index is not None and time_index < len(cells) and is_number(cells[time_index]):
-            return None
         times = [cells[index] for index in self._time_indices if index < len(cells)]
         if (times and times[0][-1:].isdigit()) or not all(is_missing(c) or _is_label(c) for c in times):
             return None
@@ -161,11 +150,6 @@ class SummaryFinder:
             for cells in self._sample
             if label_index < len(cells) and not _is_label(cells[label_index])
         )
-
-
-def _find_column_index(names: Sequence[str], name: str) -> int | None:
-    candidates = (normalize_percent_name(name), normalize_name(name))
-    return next((names.index(candidate) for candidate in candidates if candidate in names), None)
 
 
 def _is_group_total(cell: str, index: int, previous_cells: Sequence[str]) -> bool:
