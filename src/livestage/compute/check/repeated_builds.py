@@ -33,7 +33,7 @@ class RepeatedBuilds:
     def __init__(self, config: JobConfig) -> None:
         model = construct_model(config)
         self._has_user_code = not is_built_in_forecaster(model)
-        generators = GlobalVariables(model, nn.Module(), is_extended=True).generators
+        generators = GlobalVariables(model, nn.Module()).generators
         self._generator_states = [(item, get_generator_state(item)) for _, item in generators]
 
     def check_stages(self, config: JobConfig, stages: Sequence[StageManifest]) -> None:

@@ -17,6 +17,7 @@ from torch.utils._pytree import tree_leaves
 
 from livestage.compute.guards.host_inputs import find_loading_seed
 from livestage.compute.guards.interception import intercept_function, set_type_attribute
+from livestage.compute.guards.python_values import report_draw
 from livestage.protocol.digests import compute_digest
 
 Generator = random.Random | np.random.RandomState | np.random.Generator | torch.Generator
@@ -52,6 +53,10 @@ def set_generator_state(generator: Generator, state: Any) -> None:
             generator.set_state(torch.from_numpy(state))
 
 
+def encode_generator_state(generator: Generator) -> bytes:
+    return pickle.dumps(get_generator_state(generator))
+
+
 def encode_generator_states(global_generators: Iterable[tuple[str, Generator]]) -> bytes:
     """Include the default generators."""
     generators = (torch.default_generator, *(generator for _, generator in global_generators))
@@ -60,6 +65,12 @@ def encode_generator_states(global_generators: Iterable[tuple[str, Generator]]) 
 
 def _derive_seed(seed: int, name: object) -> int:
     return int.from_bytes(compute_digest(f"{seed}/{name}".encode())[:4], "little")
+
+
+def _iterate_entropy(seed: int) -> Iterator[int]:
+    for index in itertools.count():
+        report_draw("an unseeded generator")
+        yield _derive_seed(seed, index)
 
 
 def get_python_generator_states() -> tuple[Any, Any]:
@@ -98,7 +109,7 @@ def seed_generators(seed: int, global_generators: Iterable[tuple[str, Generator]
             generator.bit_generator.state = type(generator.bit_generator)(own_seed).state
         else:
             generator.seed(own_seed)
-    token = _entropy.set(_derive_seed(seed, index) for index in itertools.count())
+    token = _entropy.set(_iterate_entropy(seed))
     try:
         yield
     finally:

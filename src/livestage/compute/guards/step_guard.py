@@ -7,75 +7,19 @@ import torch
 
 from livestage.compute.guards.backward_code import BackwardCall, BackwardRecorder, record_backward_calls
 from livestage.compute.guards.generators import seed_generators
-from livestage.compute.guards.global_flags import Flags, refuse_flag_changes, use_flags
+from livestage.compute.guards.global_flags import Flags, refuse_flag_changes
 from livestage.compute.guards.host_inputs import HostInputs
 from livestage.compute.guards.parameter_hooks import SuspendedHooks
 from livestage.compute.guards.parameter_writes import ParameterWrites
 from livestage.compute.guards.torchscript import disable_script_optimization
 from livestage.compute.guards.uninitialized import zero_new_tensors
-from livestage.compute.state.object_graph import Change
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.step.gradients import StageGradients
 from livestage.compute.step.losses import Tensors, UnsplittableError
 from livestage.protocol.errors import InvalidInputError
 
 
-def create_lost_tensor_error(change: Change) -> InvalidInputError:
-    return InvalidInputError(
-        f"the forward pass stores a tensor with a gradient in {change.path}, but compute_loss runs in "
-        "another stage, which cannot see it; return it from the stage, or detach it"
-    )
-
-
 class StepGuard:
-    """Runs model code as version 0.1 did, for the steps that it committed."""
-
-    retains_graph = False
-    has_backward_code = False
-    """Whether an activation's hook or an autograd function of the model has received a gradient."""
-
-    def __init__(self, state: StageState, flags: Flags) -> None:
-        self._flags = flags
-        self.writes = ParameterWrites(state.module_state.parameter_names)
-        self.backward_calls: dict[str, tuple[list[BackwardCall], Tensors]] = {}
-        """By name, the calls in the last microbatch that had any, and the roots that keep them valid."""
-
-    @contextlib.contextmanager
-    def run_update(self, seed: int) -> Iterator[None]:
-        torch.default_generator.manual_seed(seed)
-        with use_flags(self._flags):
-            yield
-
-    @contextlib.contextmanager
-    def run_pass(self, seed: int) -> Iterator[None]:
-        with self.run_update(seed), self.writes.intercept():
-            yield
-
-    def find_loss_side_channel(self) -> str | None:
-        """Return the path of an object that the step has changed, and that `compute_loss` can reach."""
-        return None
-
-    def check_forward(self, index: int) -> None:
-        """Called after the module has run on a microbatch."""
-
-    def begin_backward(self, inputs: Iterable[torch.Tensor | None]) -> None:
-        """Called before autograd runs, with the inputs of the microbatches."""
-
-    def end_backward(self, roots: Tensors | None) -> None:
-        """Called after autograd has run from `roots`, which is `None` for the whole batch's loss."""
-
-    def check_passes(self) -> None:
-        """Called after the last backward pass."""
-        self.writes.discard_assignments()
-
-    def run_parameter_hooks(self) -> None:
-        """Called when the gradients are complete."""
-
-    def close(self) -> None:
-        """Called once, when the step is applied or discarded."""
-
-
-class ExactStepGuard(StepGuard):
     def __init__(
         self,
         state: StageState,
@@ -83,22 +27,17 @@ class ExactStepGuard(StepGuard):
         flags: Flags,
         host_inputs: HostInputs,
         is_split: bool,
-        is_last: bool,
     ) -> None:
-        super().__init__(state, flags)
-        self._host_inputs = host_inputs
-        self._state = state
-        self._is_split = self.retains_graph = is_split
-        self._is_last = is_last
+        self._state, self._gradients, self._flags, self._host_inputs = state, gradients, flags, host_inputs
+        self._is_split = is_split
         self._names = state.module_state.parameter_names
+        self.writes = ParameterWrites(self._names)
+        self.backward_calls: dict[str, tuple[list[BackwardCall], Tensors]] = {}
+        """By name, the calls in the last microbatch that had any, and the roots that keep them valid."""
         self._first_changes: set[tuple[str, int, bytes]] = set()
         self._hooks = SuspendedHooks(self._names)
         self._has_gradients = False
         self._new_calls: list[BackwardCall] = []
-        self._gradients = gradients
-        self._model_values = state.attributes.describe_values(
-            state.model_nodes if is_last and is_split else ()
-        )
 
     @contextlib.contextmanager
     def run_update(self, seed: int) -> Iterator[None]:
@@ -108,39 +47,19 @@ class ExactStepGuard(StepGuard):
             state.attributes.track_reads(),
             refuse_flag_changes(self._flags),
             self._host_inputs.intercept(),
-            contextlib.ExitStack() as stack,
+            disable_script_optimization(),
+            zero_new_tensors(),
         ):
-            if state.has_compute_fixes:
-                stack.enter_context(disable_script_optimization())
-                stack.enter_context(zero_new_tensors())
             yield
 
     @contextlib.contextmanager
     def run_pass(self, seed: int) -> Iterator[None]:
-        recorder = BackwardRecorder(self._new_calls, self._expose_gradient)
+        recorder = BackwardRecorder(self._new_calls, self._gradients.copy_saved_gradient)
         with self.run_update(seed), self.writes.intercept(), record_backward_calls(recorder):
             yield
 
-    def _expose_gradient(self, gradient: torch.Tensor) -> None:
-        self.has_backward_code = True
-        self._gradients.copy_saved_gradient(gradient)
-
-    def find_loss_side_channel(self) -> str | None:
-        values = self._state.attributes.describe_values(self._state.model_nodes)
-        paths = [
-            path for path in self._model_values | values if values.get(path) != self._model_values.get(path)
-        ]
-        # Whether a global cache is filled depends on the process, so there only graph tensors count.
-        return min([*paths, *(change.path for change in self._find_shared_graph_tensors())], default=None)
-
-    def _find_shared_graph_tensors(self) -> list[Change]:
-        state = self._state
-        changes = (
-            state.attributes.graph.find_changes(state.model_nodes) + state.global_variables.find_changes()
-        )
-        return [change for change in changes if change.holds_graph]
-
     def check_forward(self, index: int) -> None:
+        """Called after the module has run on a microbatch."""
         if not self._is_split:
             return
         if index == 0:
@@ -149,6 +68,7 @@ class ExactStepGuard(StepGuard):
             self._check_parameters_settled()
 
     def begin_backward(self, inputs: Iterable[torch.Tensor | None]) -> None:
+        """Called before autograd runs, with the inputs of the microbatches."""
         if self._has_gradients:
             return
         self._has_gradients = True
@@ -164,6 +84,7 @@ class ExactStepGuard(StepGuard):
             raise UnsplittableError(f"the forward or backward pass writes parameter {min(changes)[0]!r}")
 
     def end_backward(self, roots: Tensors | None) -> None:
+        """Called after autograd has run from `roots`, which is `None` for the whole batch's loss."""
         if self._is_split and roots is not None:
             for name in dict.fromkeys(call.name for call in self._new_calls):
                 self.backward_calls[name] = ([call for call in self._new_calls if call.name == name], roots)
@@ -178,8 +99,6 @@ class ExactStepGuard(StepGuard):
                     f"{path} gets a gradient, but is not a parameter of this stage, so it is not trained; "
                     "compute such a term in the parameter's own stage, or set requires_grad=False"
                 )
-        if not self._is_last:
-            self._check_no_lost_tensor()
         if self._is_split:
             self._check_parameters_settled()
         if self.backward_calls:
@@ -188,12 +107,6 @@ class ExactStepGuard(StepGuard):
                     if any(call.is_injecting() for call in calls):
                         raise UnsplittableError(f"{name} injects a gradient, such as an auxiliary loss's")
 
-    def _check_no_lost_tensor(self) -> None:
-        for change in self._find_shared_graph_tensors():
-            # Hooks such as `weight_norm` keep tensors in PyTorch's own modules.
-            if not type(change.node.target).__module__.startswith("torch."):
-                raise create_lost_tensor_error(change)
-
     def run_parameter_hooks(self) -> None:
         with torch.no_grad():
             self._hooks.run_hooks()
@@ -201,6 +114,5 @@ class ExactStepGuard(StepGuard):
 
     def close(self) -> None:
         self._hooks.resume()
-        self._state.global_variables.discard_graph_tensors()
         for parameter in self._state.foreign_parameters.values():
             parameter.grad = None

@@ -17,6 +17,15 @@ def list_members(value: Any) -> Iterable[Any]:
     return value.values() if isinstance(value, dict) else value
 
 
+def iterate_references(value: Any, visited_ids: set[int]) -> Iterator[object]:
+    """Yield the objects that are reachable from `value` through containers and attributes."""
+    if id(value) not in visited_ids:
+        visited_ids.add(id(value))
+        for item in list_members(value):
+            yield item
+            yield from iterate_references(item, visited_ids)
+
+
 def _iterate_paths(value: Any, visited_ids: set[int]) -> Iterator[tuple[list[int], Any]]:
     """Yield each reachable object after its indices in `list_members`. A set has no reproducible order."""
     if id(value) not in visited_ids and not isinstance(value, set):

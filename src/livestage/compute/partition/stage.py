@@ -9,7 +9,7 @@ from torch import nn
 
 from livestage.compute.partition.absent import AbsentTensor, AbsentValueError
 from livestage.compute.partition.building import build_partial_module, iterate_tensors, replace_tensor
-from livestage.compute.partition.forward_run import ForwardRun, run_layer
+from livestage.compute.partition.forward_run import run_factory, run_layer
 from livestage.compute.partition.tied_parameters import ParameterUse, tie_parameters
 from livestage.compute.training_mode import set_training_mode
 from livestage.protocol.errors import InvalidInputError
@@ -102,7 +102,7 @@ class ModuleStage(nn.Module):
 
     def forward(self, *inputs: Any) -> Any:
         with self.share_buffers():
-            return ForwardRun(inputs, self._is_first, self._is_last).run_module(self.get_root())
+            return run_factory.get()(inputs, self._is_first, self._is_last).run_module(self.get_root())
 
     @contextlib.contextmanager
     def share_buffers(self) -> Iterator[None]:

@@ -9,7 +9,6 @@ from torch.utils._pytree import tree_leaves
 
 from livestage.compute.check.trial import report_model_errors
 from livestage.compute.guards.generators import seed_generators
-from livestage.compute.partition.forward_run import RunRules, run_rules
 from livestage.compute.partition.stage import ModuleStage
 from livestage.protocol.errors import InvalidInputError
 
@@ -37,7 +36,6 @@ def check_split_output(
         return [leaf for leaf in leaves if isinstance(leaf, torch.Tensor)]
 
     expected = compute_output([[name for names in stage_layers for name in names]])
-    token = run_rules.set(RunRules(is_planning=True))
     try:
         actual = compute_output(stage_layers)
     except InvalidInputError as error:
@@ -46,8 +44,6 @@ def check_split_output(
         raise InvalidInputError(
             f"{error}The unsplit module runs, so probably {_SIDE_CHANNEL_ADVICE}"
         ) from error
-    finally:
-        run_rules.reset(token)
     if len(actual) != len(expected) or not all(map(_is_close, actual, expected)):
         raise InvalidInputError(f"the output differs from the unsplit module's, so {_SIDE_CHANNEL_ADVICE}")
 
