@@ -18,6 +18,7 @@ from tests.simulation.profiles import run_seed
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
+from tests.simulation.test_planned_changes import ONE_STAGE
 from tests.simulation.test_worker_outages import LONG_COPIES
 
 
@@ -149,7 +150,27 @@ def test_placement_of_an_earlier_release_is_repaired(server_count: int, stage_co
         simulation.require_progress("the_repair")
 
 
-def test_fleet_on_one_host_trains_and_keeps_training_while_it_gains_hosts() -> None:
+def test_stage_commits_on_two_servers_once_a_second_host_has_joined() -> None:
+    """The copy to the second host takes 12 s, and a step starts every 2 s."""
+    settings = replace(ONE_STAGE, server_count=2, holders_per_stage=2, host_worker_count=2)
+    with create_simulation(settings=settings) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        simulation.warm_up()
+        cluster.start_node(node := cluster.add_worker())
+        wait_for_setup(
+            simulation,
+            lambda: node.name in history.members and history.members[node.name].role is Role.LEARNER,
+            "a learner on the second host",
+        )
+        host_counts = []
+        for _ in range(3):
+            head = history.head
+            wait_for_setup(simulation, lambda head=head: history.head > head, "a commit")
+            host_counts += count_voter_hosts(simulation)
+        assert host_counts[1:] == [2, 2]  # The first step may have started before the host joined.
+
+
+def test_fleet_on_one_host_trains_and_then_waits_for_the_hosts_that_it_gains() -> None:
     settings = Settings(server_count=5, holders_per_stage=2, host_worker_count=5)
     with create_simulation(settings=settings) as simulation:
         cluster = simulation.cluster
@@ -163,7 +184,7 @@ def test_fleet_on_one_host_trains_and_keeps_training_while_it_gains_hosts() -> N
             lambda: states.add(cluster.get_status().state) or count_voter_hosts(simulation) == [2, 2],
             "two hosts for each stage",
         )
-        assert states == {JobState.RUNNING}
+        assert states == {JobState.RUNNING, JobState.DEGRADED}
         for node in list_workers(simulation, "w0"):
             cluster.replace_disk(node)
         for _ in range(2):

@@ -96,8 +96,6 @@ class StageWorkers:
     """In the order of their stored replica indexes."""
     learners: list[WorkerState] = field(default_factory=list)
     former_members: list[WorkerState] = field(default_factory=list)
-    needs_two_hosts: bool = False
-    """If false, each worker counts as a server."""
 
     def get_live_holders(self) -> list[WorkerState]:
         return [worker for worker in self.holders if worker.is_live]
@@ -122,6 +120,7 @@ class Fleet:
         self.registrations: dict[str, Heartbeat] = {}
         """Incarnations that wait to be stored."""
         self.has_hosts_for_quorums = False
+        """If false, each worker counts as a server."""
         self._has_one_host_stage = False
         self._revoked = state.settings.revoked
         self._context = context
@@ -307,32 +306,34 @@ class Fleet:
             check_invariant(fields == worker.compute_derived_fields(), "derived fields are current")
 
     def _update_hosts(self) -> None:
-        """A stage that has trained on one host continues to, until it has had holders on two.
+        """Commits need two hosts in every stage as soon as the registered workers can provide them.
 
-        Until every stage has, absent workers do not count, since a replacement would wait for their hosts.
+        Until every stage has had two, absent workers do not count, or a fleet would wait for former hosts.
         """
-        state, self._revoked = self._state, self._state.settings.revoked
-        hosts = {name: get_host(worker.member.address) for name, worker in self.workers.items()}
-        one_host_stages = set()
-        for index, stage in enumerate(self.stages if state.head else ()):
-            voter_hosts = {
-                self.workers[name].member.get_voting_host(state.head) if name in self.workers else name
-                for name in state.commits[state.head].voters[index]
-            }
-            holder_hosts = {hosts[worker.member.name] for worker in stage.holders}
-            if max(len(voter_hosts), len(holder_hosts)) < QUORUM_SIZE:
-                one_host_stages.add(index)
-        self._has_one_host_stage = bool(one_host_stages)
+        self._revoked = self._state.settings.revoked
+        self._has_one_host_stage = self._state.head > 0 and not all(
+            map(self._has_had_two_hosts, range(len(self.stages)))
+        )
         addresses = (
             worker.member.address
             for name, worker in self.workers.items()
-            if name not in self._revoked and not (one_host_stages and self._is_absent(worker))
+            if name not in self._revoked and not (self._has_one_host_stage and self._is_absent(worker))
         )
         self.has_hosts_for_quorums = has_hosts_for_quorums(addresses, len(self.stages))
-        for index, stage in enumerate(self.stages):
-            stage.needs_two_hosts = self.has_hosts_for_quorums and index not in one_host_stages
+        for stage in self.stages:
             for worker in stage.holders + stage.learners:
-                worker.host = hosts[worker.member.name] if stage.needs_two_hosts else worker.member.name
+                member = worker.member
+                worker.host = get_host(member.address) if self.has_hosts_for_quorums else member.name
+
+    def _has_had_two_hosts(self, stage: int) -> bool:
+        """Return whether the voters of the head, or the holders, of `stage` are on `QUORUM_SIZE` hosts."""
+        head = self._state.head
+        voter_hosts = {
+            self.workers[name].member.get_voting_host(head) if name in self.workers else name
+            for name in self._state.commits[head].voters[stage]
+        }
+        holder_hosts = {get_host(worker.member.address) for worker in self.stages[stage].holders}
+        return max(len(voter_hosts), len(holder_hosts)) >= QUORUM_SIZE
 
     def _is_absent(self, worker: WorkerState) -> bool:
         """Return whether `worker` is released, silent, or a spare that cannot take a stage."""
