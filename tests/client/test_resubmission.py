@@ -84,7 +84,7 @@ def check_missing_witness(directories):
 def test_successor_of_a_job_that_lost_its_store_trains_on_each_batch_once(tmp_path):
     snapshot, later_snapshot = tmp_path / "full.safetensors", tmp_path / "later.safetensors"
     with LocalCluster(tmp_path / "old", create_job(), 2, coordinator_count=3) as cluster:
-        cluster.client.submit_batch(create_batch(1), "finished", 1)
+        cluster.client.submit_batch(create_batch(1), "finished", 1, cursor="end")
         cluster.client.wait_for_commit(cluster.client.submit_batch(create_batch(2), "test", 1), 60)
         cluster.client.export_snapshot(snapshot, full_state=True)
         for step, batch in enumerate(REMAINING_BATCHES, 3):
@@ -120,7 +120,9 @@ def test_successor_of_a_job_that_lost_its_store_trains_on_each_batch_once(tmp_pa
         assert "1 of the job's 3 coordinators" in result.stderr
 
         plan = plan_resubmission(StoppedJob(directories, 3), snapshot)
-        client.inherit_producers(Inheritance(("other",), (plan.batches[0].record,)))
+        client.inherit_producers(
+            Inheritance(("other",), (plan.batches[0].record,), cursors={"finished": "end"})
+        )
         with pytest.raises(InvalidInputError, match="producer 'finished' has already submitted 1 batches"):
             submit_batches(client, plan, lambda done_count, total_count: None)
         client.inherit_producers(Inheritance(job_ids))
@@ -135,7 +137,8 @@ def test_successor_of_a_job_that_lost_its_store_trains_on_each_batch_once(tmp_pa
             assert read_json(*command, snapshot, cluster=cluster) == {"batch_count": 5}
         assert [client.get_last_sequence(producer) for producer in ("finished", "test")] == [1, 6]
         assert client.get_predecessor_job_ids() == job_ids
-        assert client.submit_batch(create_batch(1), "finished", 1) == 0
+        assert client.get_producer("finished").cursor == "end"
+        assert client.submit_batch(create_batch(1), "finished", 1, cursor="end") == 0
         assert commit_batches(client, 1) == 6
         assert read_json(*command, snapshot, cluster=cluster) == {"batch_count": 5}
         assert client.get_status().tail == 6

@@ -6,7 +6,7 @@ import pytest
 
 from livestage.coordinator.errors import SequenceConflictError
 from livestage.protocol.digests import compute_secure_digest
-from livestage.protocol.inheritance import Inheritance, create_inherited_batch
+from livestage.protocol.inheritance import Inheritance, InheritedProducer, create_inherited_batch
 from tests.coordinator.calls import call_method, wait_until
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.settings import Settings
@@ -46,8 +46,9 @@ def test_repeat_returns_its_step_or_zero_for_an_inherited_sequence(seed):
             result = call_method(simulation, "submit_batch", "heir", sequence, b"other", 1)
             assert isinstance(result, SequenceConflictError)
         assert call_method(simulation, "get_predecessor_job_ids") == ("old",)
-        inherited = call_method(simulation, "get_inherited_producer", "heir")
-        assert inherited.predecessor_sequences == (7, 3)
+        producer = call_method(simulation, "get_producer", "heir")
+        assert producer.predecessor_sequences == (7, 3)
+        inherited = InheritedProducer(producer.inherited_ranges)
         assert [sequence for sequence in steps if inherited.count_steps(sequence - 1, sequence)] == [
             *payloads
         ]

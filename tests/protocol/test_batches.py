@@ -4,11 +4,21 @@ import sys
 
 import numpy as np
 import pytest
+import safetensors.numpy
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as numpy_strategies
 
-from livestage.protocol.batches import MAX_BATCH_BYTES, decode_batch, encode_batch, validate_batch
+from livestage.protocol.batches import (
+    CURSOR_KEY,
+    MAX_BATCH_BYTES,
+    MAX_CURSOR_BYTES,
+    attach_cursor,
+    decode_batch,
+    encode_batch,
+    read_cursor,
+    validate_batch,
+)
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import TensorSchema
 
@@ -131,3 +141,35 @@ def test_array_with_masked_elements_is_refused():
     assert encode_batch({"load": np.ma.masked_equal(values, 0)}) == encode_batch({"load": values})
     with pytest.raises(InvalidInputError, match="'load' has masked elements"):
         encode_batch({"load": np.ma.masked_equal(values, -999)})
+
+
+@seeded
+@given(st.text(max_size=MAX_CURSOR_BYTES // 4))
+def test_cursor_round_trips_and_changes_no_tensor(cursor):
+    payload = encode_batch(VALID, cursor)
+    assert (read_cursor(payload), validate_batch(payload, SCHEMA)) == (cursor, 2)
+    assert encode_batch(decode_batch(payload)) == encode_batch(VALID)
+    assert attach_cursor(encode_batch(VALID, "earlier"), cursor) == payload
+
+
+def test_attached_cursor_keeps_other_metadata(tmp_path):
+    payload = safetensors.numpy.save(VALID, {"source": "a.csv"})
+    assert read_cursor(payload) is None
+    (path := tmp_path / "batch").write_bytes(attach_cursor(payload, "7"))
+    with safetensors.safe_open(path, "numpy") as file:
+        assert file.metadata() == {"source": "a.csv", CURSOR_KEY: "7"}
+
+
+def test_cursor_limit_counts_bytes():
+    assert validate_batch(encode_batch(VALID, "\0" * MAX_CURSOR_BYTES), SCHEMA) == 2
+    cursor = "é" * (MAX_CURSOR_BYTES // 2) + "x"
+    with pytest.raises(InvalidInputError, match="cursor has 4097 bytes"):
+        encode_batch(VALID, cursor)
+    with pytest.raises(InvalidInputError, match="cursor has 4097 bytes"):
+        validate_batch(safetensors.numpy.save(VALID, {CURSOR_KEY: cursor}), SCHEMA)
+
+
+@pytest.mark.parametrize(("payload", "cursor"), [(None, b"1"), (None, "\udcff"), (b"", "1"), (bytes(9), "1")])
+def test_invalid_cursor_or_payload_is_refused(payload, cursor):
+    with pytest.raises(InvalidInputError, match=r"cursor|header"):
+        attach_cursor(encode_batch(VALID) if payload is None else payload, cursor)

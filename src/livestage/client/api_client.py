@@ -102,14 +102,19 @@ class ApiClient:
         producer: str,
         sequence: int,
         timeout_s: float | None = DEFAULT_TIMEOUT_S,
+        *,
+        cursor: str | None = None,
     ) -> int:
         """Store `batch` durably and return its step.
 
         `batch` is a safetensors payload or a mapping of NumPy arrays. A producer numbers its batches 1,
         2, 3 and submits them in order. Repeating a call returns the same step, so repeat it after
         `UnavailableError` or `BackpressureError`, which are raised only once `timeout_s` has passed.
+
+        `cursor` is the producer's position after the batch, which `get_producer` returns. It becomes part of
+        the batch, so a repeat must have the same one.
         """
-        from livestage.protocol.batches import MAX_BATCH_BYTES, encode_batch, view_payload
+        from livestage.protocol.batches import MAX_BATCH_BYTES, attach_cursor, encode_batch, view_payload
 
         payload = encode_batch(dict(batch)) if isinstance(batch, Mapping) else batch
         view = view_payload(payload)
@@ -117,13 +122,19 @@ class ApiClient:
             raise InvalidInputError(f"the batch has {size} bytes, and the limit is {MAX_BATCH_BYTES}")
         if not isinstance(payload, bytes):  # Such as an array, or a view with strides.
             payload = view.tobytes()
+        if cursor is not None:
+            payload = attach_cursor(payload, cursor)
         query = {"producer": producer, "sequence": sequence}
         deadline = compute_deadline(timeout_s)
         return self._call("POST", "/v1/batches", api.SubmitResponse, query, payload, deadline).step
 
+    def get_producer(self, producer: str) -> api.ProducerResponse:
+        """Return the sequence number and the cursor of the producer's last acknowledged batch."""
+        return self._call("GET", "/v1/producer", api.ProducerResponse, {"producer": producer})
+
     def get_last_sequence(self, producer: str) -> int:
         """Return the sequence number of the producer's last acknowledged batch, or 0."""
-        return self._call("GET", "/v1/producer", api.ProducerResponse, {"producer": producer}).last_sequence
+        return self.get_producer(producer).last_sequence
 
     def get_predecessor_job_ids(self) -> tuple[str, ...]:
         """Return the jobs whose producers `livestage log resubmit` carried over, the newest first."""
@@ -135,7 +146,7 @@ class ApiClient:
 
     def get_inherited_producer(self, producer: str) -> InheritedProducer:
         """Return what `producer` has taken over from predecessor jobs and abandoned histories."""
-        response = self._call("GET", "/v1/producer", api.ProducerResponse, {"producer": producer})
+        response = self.get_producer(producer)
         return InheritedProducer(response.inherited_ranges, response.predecessor_sequences)
 
     def inherit_producers(self, inheritance: Inheritance) -> None:

@@ -15,7 +15,7 @@ from livestage.client.api_client import ApiClient
 from livestage.client.stopped_job import StoppedJob
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import CorruptDataError
-from livestage.protocol.inheritance import MAX_INHERITED_BATCHES, Inheritance, create_inherited_batch
+from livestage.protocol.inheritance import MAX_INHERITED_CURSORS, Inheritance, create_inherited_batch
 from livestage.protocol.records import EMPTY_BATCH, ROLLBACK_PRODUCER, BatchRecord, CommitRecord, ControlKind
 
 _EMPTY_DIGEST = compute_secure_digest(EMPTY_BATCH)
@@ -179,10 +179,11 @@ def submit_planned_batches(
     done_count = 0
     for is_submitted, group in itertools.groupby(batches, key=lambda batch: batch.is_submitted):
         records = (batch.record for batch in group)
-        while part := tuple(itertools.islice(records, 1 if is_submitted else MAX_INHERITED_BATCHES)):
+        while part := tuple(itertools.islice(records, 1 if is_submitted else MAX_INHERITED_CURSORS)):
             if is_submitted:
                 client.submit_batch(job.read_batch(part[0]), part[0].producer, part[0].sequence)
             else:
-                client.inherit_producers(Inheritance((), part))
+                cursors = {item.producer: cursor for item in part if (cursor := job.find_cursor(item))}
+                client.inherit_producers(Inheritance((), part, cursors=cursors))
             done_count += len(part)
             on_progress(done_count, len(batches))

@@ -191,6 +191,12 @@ class StoppedJob:
                 last_batches[record.producer] = record
         return last_batches
 
+    def find_cursor(self, record: BatchRecord) -> str | None:
+        """Return the cursor of `record`, if the store has it as its producer's last batch."""
+        if self.state is None or self.state.get_last_sequence(record.producer) != record.sequence:
+            return None
+        return self.state.cursors.get(record.producer)
+
     def _find_spooled_entry(self, step: int) -> LogEntry | None:
         """The entries of the last file that was read stay in memory."""
         for file_system, steps in self._spool_files:

@@ -28,7 +28,13 @@ from livestage.coordinator.node import DiskContents, Node, open_disk
 from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.step_timer import StepTimer
 from livestage.coordinator.transactions import Draft
-from livestage.protocol.api import RevisionProgress, RevisionRequest, RollbackProgress, RollbackRequest
+from livestage.protocol.api import (
+    ProducerResponse,
+    RevisionProgress,
+    RevisionRequest,
+    RollbackProgress,
+    RollbackRequest,
+)
 from livestage.protocol.commands import Command, CommandKind, CommandOrder
 from livestage.protocol.coordinator_set import (
     CoordinatorChangeProgress,
@@ -39,7 +45,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.environment import Environment, FileSystem, Lane
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.health import Condition
-from livestage.protocol.inheritance import Inheritance, InheritedProducer
+from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message
 from livestage.protocol.metadata import MetadataStore
@@ -183,9 +189,15 @@ class Coordinator:
         self._leadership_listeners.append(listener)
 
     def submit_batch(
-        self, producer: str, sequence: int, payload: Buffer, row_count: int, callback: ResultCallback[int]
+        self,
+        producer: str,
+        sequence: int,
+        payload: Buffer,
+        row_count: int,
+        callback: ResultCallback[int],
+        cursor: str | None = None,
     ) -> None:
-        """Pass the batch's step once it is durable. The caller has validated `payload`.
+        """Pass the batch's step once it is durable. The caller has validated `payload` and `cursor`.
 
         A producer's sequence numbers are 1, 2, 3 and so on. A resubmission gets its original step.
         """
@@ -204,7 +216,7 @@ class Coordinator:
                     done(result)
 
             leader.revisions.check_schema_settled()
-            leader.sequencer.submit_batch(producer, sequence, memoryview(payload), row_count, respond)
+            leader.sequencer.submit_batch(producer, sequence, memoryview(payload), row_count, cursor, respond)
 
         self.record_submission(producer, sequence)
         self._run_request(submit, callback)
@@ -226,10 +238,8 @@ class Coordinator:
     def get_predecessor_job_ids(self, callback: ResultCallback[tuple[str, ...]]) -> None:
         self._run_confirmed_request(lambda leader: leader.state.predecessor_job_ids, callback)
 
-    def get_inherited_producer(self, producer: str, callback: ResultCallback[InheritedProducer]) -> None:
-        self._run_confirmed_request(
-            lambda leader: leader.state.inherited_producers.get(producer, InheritedProducer()), callback
-        )
+    def get_producer(self, producer: str, callback: ResultCallback[ProducerResponse]) -> None:
+        self._run_confirmed_request(lambda leader: leader.state.describe_producer(producer), callback)
 
     def inherit_producers(self, inheritance: Inheritance, callback: ResultCallback[None]) -> None:
         def inherit(leader: Leader, done: ResultCallback[None]) -> None:

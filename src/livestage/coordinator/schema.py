@@ -10,6 +10,7 @@ from msgspec import Struct
 from livestage.coordinator.consensus.lineage import Lineage
 from livestage.coordinator.members import Member
 from livestage.coordinator.spikes import SpikeBaseline
+from livestage.protocol.api import ProducerResponse
 from livestage.protocol.commands import CommandHistory
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError
@@ -142,6 +143,12 @@ class Settings(Struct, frozen=True):
         return 0 if self.rollback is None or self.rollback.is_cancelled else self.rollback.last_skipped_step
 
 
+class _StoredProducer(BatchRecord, frozen=True):
+    """The value of a producer's key. The cursor shares it, since a transaction has few operations."""
+
+    cursor: str | None = None
+
+
 class Progress(Struct, frozen=True):
     """Stored with each commit."""
 
@@ -164,6 +171,11 @@ def encode_value(value: object) -> bytes:
 
 def decode_value(values: dict[str, bytes], key: str, value_type: type[T], default: T) -> T:
     return msgspec.msgpack.decode(values[key], type=value_type) if key in values else default
+
+
+def encode_producer(batch: BatchRecord, cursor: str | None) -> bytes:
+    """Return a `_StoredProducer`, without the last element if it is `None`."""
+    return encode_value(batch if cursor is None else (*msgspec.structs.astuple(batch), cursor))
 
 
 def encode_counter(value: int) -> bytes | None:
@@ -231,6 +243,8 @@ class StoredState:
     ticket_gaps: tuple[tuple[int, int], ...] = ()
     """In order, the ranges of tickets that this history skipped. Neither bound is part of a range."""
     inherited_producers: dict[str, InheritedProducer] = field(default_factory=dict)
+    cursors: dict[str, str] = field(default_factory=dict)
+    """Those of the batches in `producers`."""
 
     @classmethod
     def decode(cls, values: dict[str, bytes]) -> "StoredState":
@@ -244,6 +258,11 @@ class StoredState:
             commits={record.step: record for record in _decode_prefix(values, COMMIT_PREFIX, CommitRecord)},
             producers={
                 batch.producer: batch for batch in _decode_prefix(values, PRODUCER_PREFIX, BatchRecord)
+            },
+            cursors={
+                item.producer: item.cursor
+                for item in _decode_prefix(values, PRODUCER_PREFIX, _StoredProducer)
+                if item.cursor is not None
             },
             predecessor_job_ids=decode_value(values, PREDECESSORS_KEY, tuple[str, ...], ()),
             inherited_producers=decode_value(
@@ -272,6 +291,22 @@ class StoredState:
 
     def get_last_sequence(self, producer: str) -> int:
         return self.producers[producer].sequence if producer in self.producers else 0
+
+    def describe_producer(self, producer: str) -> ProducerResponse:
+        inherited = self.inherited_producers.get(producer, InheritedProducer())
+        return ProducerResponse(
+            self.get_last_sequence(producer),
+            self.cursors.get(producer),
+            inherited.predecessor_sequences,
+            inherited.ranges,
+        )
+
+    def set_last_batch(self, batch: BatchRecord, cursor: str | None) -> None:
+        self.producers[batch.producer] = batch
+        if cursor is None:
+            self.cursors.pop(batch.producer, None)
+        else:
+            self.cursors[batch.producer] = cursor
 
     def list_retrained_ranges(self) -> list[range]:
         """Return the steps whose batches a committed rollback has yet to add to the queue."""

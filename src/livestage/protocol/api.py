@@ -74,6 +74,8 @@ class SubmitResponse(Struct, frozen=True):
 class ProducerResponse(Struct, frozen=True, omit_defaults=True):
     last_sequence: int
     """0 if the producer has no acknowledged batch."""
+    cursor: str | None = None
+    """That of batch `last_sequence`, if it has one."""
     predecessor_sequences: tuple[int, ...] = ()
     """Its last sequence number in each predecessor job, if `log resubmit` has stored them."""
     inherited_ranges: tuple[tuple[int, int], ...] = ()

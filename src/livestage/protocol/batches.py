@@ -5,8 +5,9 @@ nor PyTorch. Validation uses the parser that workers use, so an accepted batch a
 """
 
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
+import msgspec
 import safetensors
 
 from livestage.protocol.errors import InvalidInputError
@@ -15,22 +16,84 @@ from livestage.protocol.job import TensorSchema
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
+T = TypeVar("T")
+
 MAX_BATCH_BYTES = 64 * 2**20
 MAX_BATCH_HEADER_BYTES = 64 * 2**10
+MAX_CURSOR_BYTES = 4096
+"""A cursor is a producer's position in its source after the batch. Coordinators store it as opaque text."""
+CURSOR_KEY = "livestage_cursor"
+_METADATA_KEY = "__metadata__"
 _HEADER_LENGTH_BYTES = 8
+_HEADER_ALIGNMENT_BYTES = 8
 _MAX_ELEMENT_BYTES = 8
 _MAX_QUOTED_CHARACTERS = 200
 
 
-def encode_batch(arrays: "Mapping[str, NDArray[Any]]") -> bytes:
-    """Serialize `arrays`. Equal names, dtypes, shapes and values give equal bytes."""
+class _Header(msgspec.Struct):
+    metadata: dict[str, str] | None = msgspec.field(default=None, name=_METADATA_KEY)
+
+
+def encode_batch(arrays: "Mapping[str, NDArray[Any]]", cursor: str | None = None) -> bytes:
+    """Serialize `arrays`. Equal names, dtypes, shapes, values and cursors give equal bytes."""
     import safetensors.numpy
 
     contiguous = {name: _convert_array(name, array) for name, array in arrays.items()}
     _get_row_count({name: array.shape for name, array in contiguous.items()})
     payload: bytes = safetensors.numpy.save(contiguous)
     _check_size(payload)
+    return payload if cursor is None else attach_cursor(payload, cursor)
+
+
+def attach_cursor(payload: bytes, cursor: str) -> bytes:
+    """Return `payload` with `cursor` in its safetensors metadata."""
+    check_cursor(cursor)
+    header = _decode_header(payload, dict[str, Any])
+    header[_METADATA_KEY] = (_decode_header(payload, _Header).metadata or {}) | {CURSOR_KEY: cursor}
+    encoded = msgspec.json.encode(header)
+    encoded += b" " * (-len(encoded) % _HEADER_ALIGNMENT_BYTES)
+    data = memoryview(payload)[_HEADER_LENGTH_BYTES + _get_header_size(payload) :]
+    payload = b"".join((len(encoded).to_bytes(_HEADER_LENGTH_BYTES, "little"), encoded, data))
+    _check_size(payload)
     return payload
+
+
+def read_cursor(payload: bytes | memoryview) -> str | None:
+    """Return the cursor of `payload`, or `None` if it has none."""
+    cursor = (_decode_header(payload, _Header).metadata or {}).get(CURSOR_KEY)
+    if cursor is not None:
+        check_cursor(cursor)
+    return cursor
+
+
+def check_cursor(cursor: object) -> None:
+    if not isinstance(cursor, str):
+        raise InvalidInputError(f"batch: cursor is a {type(cursor)}, expected a string")
+    try:
+        size = len(cursor.encode())
+    except UnicodeEncodeError as error:
+        raise InvalidInputError(f"batch: cursor is not valid Unicode: {error}") from None
+    if size > MAX_CURSOR_BYTES:
+        raise InvalidInputError(f"batch: cursor has {size} bytes, the limit is {MAX_CURSOR_BYTES} bytes")
+
+
+def _get_header_size(payload: bytes | memoryview) -> int:
+    header_bytes = int.from_bytes(payload[:_HEADER_LENGTH_BYTES], "little")
+    if header_bytes > MAX_BATCH_HEADER_BYTES:
+        raise InvalidInputError(
+            f"batch: header length is {header_bytes} bytes, expected a safetensors payload with a header of "
+            f"at most {MAX_BATCH_HEADER_BYTES} bytes"
+        )
+    return header_bytes
+
+
+def _decode_header(payload: bytes | memoryview, header_type: type[T]) -> T:
+    """The safetensors package reads metadata only from files."""
+    encoded = payload[_HEADER_LENGTH_BYTES : _HEADER_LENGTH_BYTES + _get_header_size(payload)]
+    try:
+        return msgspec.json.decode(encoded, type=header_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"batch: the header is not valid safetensors: {_quote(str(error))}") from None
 
 
 def _convert_array(name: object, value: object) -> "NDArray[Any]":
@@ -79,17 +142,13 @@ def validate_batch(payload: bytes | memoryview, schema: Mapping[str, TensorSchem
         )
     for name, expected in schema.items():
         _check_tensor(name, tensors[name], expected)
+    read_cursor(payload)
     return _get_row_count({name: tuple(tensors[name]["shape"]) for name in schema})
 
 
 def _parse_tensors(payload: bytes | memoryview) -> dict[str, dict[str, Any]]:
     _check_size(payload)
-    header_bytes = int.from_bytes(payload[:_HEADER_LENGTH_BYTES], "little")
-    if header_bytes > MAX_BATCH_HEADER_BYTES:
-        raise InvalidInputError(
-            f"batch: header length is {header_bytes} bytes, expected a safetensors payload with a header of "
-            f"at most {MAX_BATCH_HEADER_BYTES} bytes"
-        )
+    _get_header_size(payload)
     try:
         return dict(safetensors.deserialize(bytes(payload)))  # type: ignore[no-untyped-call,unused-ignore]
     except safetensors.SafetensorError as error:

@@ -9,6 +9,8 @@ from livestage.protocol.records import BatchRecord
 
 MAX_INHERITED_BATCHES = 48
 """Per request, which is one transaction."""
+MAX_INHERITED_CURSORS = 8
+"""Per request, so that they fit into `MAX_JSON_BODY_BYTES` even if JSON escapes every character."""
 MAX_PREDECESSOR_COUNT = 256
 
 _PredecessorSequences = Annotated[
@@ -27,6 +29,8 @@ class Inheritance(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
         dict[str, _PredecessorSequences], Meta(max_length=MAX_INHERITED_BATCHES)
     ] = {}
     """By producer, as in `InheritedProducer`."""
+    cursors: Annotated[dict[str, str], Meta(max_length=MAX_INHERITED_CURSORS)] = {}
+    """By producer, that of its last batch in `last_batches`."""
 
 
 class InheritedProducer(Struct, frozen=True, array_like=True):

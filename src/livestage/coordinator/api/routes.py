@@ -42,12 +42,12 @@ from livestage.coordinator.stores.etcd_gateway import validate_endpoints
 from livestage.coordinator.stores.etcd_members import MAX_PROBE_DURATION_S
 from livestage.coordinator.stores.event_history import ValidationHistory
 from livestage.protocol import api
-from livestage.protocol.batches import MAX_BATCH_BYTES, validate_batch
+from livestage.protocol.batches import MAX_BATCH_BYTES, check_cursor, read_cursor, validate_batch
 from livestage.protocol.commands import CommandOrder
 from livestage.protocol.coordinator_set import CoordinatorChangeRequest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import Severity
-from livestage.protocol.inheritance import Inheritance, InheritedProducer
+from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord, Rollback
 from livestage.protocol.status import DrainStatus
@@ -256,21 +256,15 @@ class ClusterRoutes:
 
     async def _get_producer(self, request: web.Request) -> web.Response:
         producer = parse_query(request, _ProducerQuery).producer
-        sequence: int = await await_callback(
-            lambda done: self._coordinator.get_producer_sequence(producer, done)
-        )
-        inherited: InheritedProducer = await await_callback(
-            partial(self._coordinator.get_inherited_producer, producer)
-        )
-        return create_json_response(
-            api.ProducerResponse(sequence, inherited.predecessor_sequences, inherited.ranges)
-        )
+        return create_json_response(await await_callback(partial(self._coordinator.get_producer, producer)))
 
     async def _get_predecessors(self, request: web.Request) -> web.Response:
         return create_json_response(await await_callback(self._coordinator.get_predecessor_job_ids))
 
     async def _inherit_producers(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, Inheritance)
+        for cursor in body.cursors.values():
+            check_cursor(cursor)
         await await_callback(partial(self._coordinator.inherit_producers, body))
         return create_json_response({})
 
@@ -293,7 +287,7 @@ class ClusterRoutes:
                 if (step := await self._find_repeated_step(query, payload)) is None:
                     raise
             else:
-                step = await self._store_batch(query, payload, row_count)
+                step = await self._store_batch(query, payload, row_count, read_cursor(payload))
         finally:
             self._upload_bytes -= size
         return create_json_response(api.SubmitResponse(step))
@@ -308,11 +302,12 @@ class ClusterRoutes:
             raise BackpressureError("an update has changed the batch schema during the validation")
         return row_count
 
-    async def _store_batch(self, query: _BatchQuery, payload: bytes, row_count: int) -> int:
+    async def _store_batch(
+        self, query: _BatchQuery, payload: bytes, row_count: int, cursor: str | None = None
+    ) -> int:
+        submit = partial(self._coordinator.submit_batch, cursor=cursor)
         try:
-            return await await_callback(
-                partial(self._coordinator.submit_batch, query.producer, query.sequence, payload, row_count)
-            )
+            return await await_callback(partial(submit, query.producer, query.sequence, payload, row_count))
         except TrimmedBatchError as error:
             return await find_trimmed_step(self._coordinator, Path(self._config.data_directory), error)
 

@@ -52,6 +52,8 @@ class _Replication:
     """The copies of one batch, from its submission to its commit."""
 
     record: BatchRecord
+    cursor: str | None = None
+    """Becomes the producer's cursor when the batch is accepted."""
     stored_by: dict[str, int] = field(default_factory=dict)
     """Coordinator name to the incarnation that acknowledged."""
     sent_times: dict[str, float] = field(default_factory=dict)
@@ -102,7 +104,13 @@ class Sequencer:
         self._push_windows: defaultdict[str, PushWindow] = defaultdict(PushWindow)
 
     def submit_batch(
-        self, producer: str, sequence: int, payload: memoryview, row_count: int, callback: ResultCallback[int]
+        self,
+        producer: str,
+        sequence: int,
+        payload: memoryview,
+        row_count: int,
+        cursor: str | None,
+        callback: ResultCallback[int],
     ) -> None:
         batch_digest = compute_secure_digest(payload)
         last = self._last_batches.get(producer)
@@ -130,7 +138,7 @@ class Sequencer:
             callback(error)
         else:
             record = BatchRecord(self._last_step + 1, batch_digest, row_count, producer, sequence)
-            self._append_batch(record, payload, [callback])
+            self._append_batch(record, payload, [callback], cursor)
 
     def submit_logged_batch(self, producer: str, entry: LogEntry) -> bool:
         """Submit the batch of `entry` as the next of `producer`. Return whether the queue had space."""
@@ -230,9 +238,9 @@ class Sequencer:
             draft.counters[schema.TAIL_KEY] = step
             if step == self._state.head + 1:
                 draft.puts[schema.BACKLOG_TIME_KEY] = encode_value(self._context.environment.get_unix_time())
-            value = encode_value(batch.record)
-            draft.puts[get_step_key(schema.BATCH_PREFIX, step)] = value
-            draft.puts[schema.get_producer_key(batch.record.producer)] = value
+            draft.puts[get_step_key(schema.BATCH_PREFIX, step)] = encode_value(batch.record)
+            producer_key = schema.get_producer_key(batch.record.producer)
+            draft.puts[producer_key] = schema.encode_producer(batch.record, batch.cursor)
             draft.on_applied.append(self._create_acknowledgement(batch))
 
     def add_archived_records(self, draft: Draft) -> None:
@@ -292,10 +300,14 @@ class Sequencer:
                 self._pending.store_batch(batch.step, batch_digest, payload)
 
     def _append_batch(
-        self, record: BatchRecord, payload: memoryview, callbacks: list[ResultCallback[int]]
+        self,
+        record: BatchRecord,
+        payload: memoryview,
+        callbacks: list[ResultCallback[int]],
+        cursor: str | None = None,
     ) -> None:
         self._last_step, self._last_batches[record.producer] = record.step, record
-        batch = self._batches[record.step] = _Replication(record, callbacks=callbacks)
+        batch = self._batches[record.step] = _Replication(record, cursor, callbacks=callbacks)
         for name in self._get_live_coordinators():
             self._send_copy(batch, name, payload)
 
@@ -326,12 +338,15 @@ class Sequencer:
         draft.counters[schema.SETTINGS_VERSION_KEY] = state.counters[schema.SETTINGS_VERSION_KEY] + 1
         draft.puts[schema.PREDECESSORS_KEY] = encode_value(job_ids)
         draft.puts[schema.INHERITED_PRODUCERS_KEY] = encode_value(inherited)
-        draft.puts |= {schema.get_producer_key(name): encode_value(batch) for name, batch in batches.items()}
+        for name, batch in batches.items():
+            value = schema.encode_producer(batch, inheritance.cursors.get(name))
+            draft.puts[schema.get_producer_key(name)] = value
 
         def apply_inheritance() -> None:
             del self._inheritances[0]
             state.predecessor_job_ids, state.inherited_producers = job_ids, inherited
-            state.producers |= batches
+            for name, batch in batches.items():
+                state.set_last_batch(batch, inheritance.cursors.get(name))
             self._last_batches |= batches
             callback(None)
 
@@ -339,9 +354,8 @@ class Sequencer:
 
     def _create_acknowledgement(self, batch: _Replication) -> Callable[[], None]:
         def acknowledge() -> None:
-            self._state.batches[batch.record.step] = self._state.producers[batch.record.producer] = (
-                batch.record
-            )
+            self._state.batches[batch.record.step] = batch.record
+            self._state.set_last_batch(batch.record, batch.cursor)
             callbacks, batch.callbacks = batch.callbacks, []
             for callback in callbacks:
                 callback(batch.record.step)
