@@ -150,6 +150,8 @@ class SyntheticWorker:
             view_sequence=view.sequence,
             membership_version=view.membership_version,
             epoch=view.epoch,
+            passed_probe=view.probe,
+            revocation_tag=view.revocation_tag,
             disk_stage=view.stage,
             base_version=NO_VERSION if view.stage is None else 0,
             durable_version=NO_VERSION if view.stage is None else view.head,

@@ -74,7 +74,7 @@ def test_flipped_bit_changes_no_event_or_curve_point() -> None:
     asyncio.run(check_history())
 
 
-def test_earlier_release_reads_and_extends_a_history_with_digests() -> None:
+def test_items_without_digests_are_read_and_extended() -> None:
     async def check_history() -> None:
         history = ValidationHistory(store := MemoryStore(), "c0")
         results = [await history.append_result(RESULT), replace(RESULT, step=4, number=2)]

@@ -5,11 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from livestage.coordinator.errors import UnavailableError
-from livestage.coordinator.log.object_server import ObjectServer
 from livestage.coordinator.log.peer_log import MAX_CONCURRENT_DOWNLOADS
 from livestage.coordinator.log.reader import SEARCH_TIMEOUT_S
 from livestage.coordinator.log.replica import LogReplica
-from livestage.protocol.messages import ObjectKind
 from livestage.storage.log import LogWriter
 from livestage.storage.log_format import HEADER_SIZE
 from tests.coordinator.calls import call_method, get_followers, wait_until
@@ -150,24 +148,6 @@ def test_peer_sends_records_without_batches(refilling_leader):
     records = call_method(simulation, "read_commits", 1, 2)
     assert [record.step for record in records] == [1, 2]
     assert reader.received_bytes - initial_bytes <= 2 * HEADER_SIZE + len(msgspec.msgpack.encode(records))
-
-
-def test_records_are_read_from_peers_of_an_earlier_release(refilling_leader, monkeypatch):
-    """Those ignore the `digest` of a request for entries."""
-    simulation, entry = refilling_leader
-    batch, handle_request = entry.record.batch, ObjectServer.handle_read_request
-
-    def ignore_digest(server, sender, request, is_current):
-        if request.kind is ObjectKind.LOG_ENTRIES:
-            request = replace(request, digest=b"")
-        handle_request(server, sender, request, is_current)
-
-    monkeypatch.setattr(ObjectServer, "handle_read_request", ignore_digest)
-    assert call_method(simulation, "read_commits", 1, 1) == [entry.record]
-    assert (
-        call_method(simulation, "submit_batch", batch.producer, batch.sequence, entry.batch, batch.row_count)
-        == 1
-    )
 
 
 @pytest.mark.parametrize("is_repeated", [False, True])

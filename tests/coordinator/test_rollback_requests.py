@@ -16,11 +16,11 @@ from livestage.protocol.job import TensorSchema
 from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse, Vote
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import ControlKind, Rollback
-from livestage.protocol.replication import BatchStored, CoordinatorHeartbeat
+from livestage.protocol.replication import BatchStored
 from livestage.storage.step_records import decode_step_record
 from livestage.storage.worker_disk import RECORD_DIRECTORY
 from livestage.worker import record_store
-from tests.coordinator.calls import call_method, get_followers, wait_until
+from tests.coordinator.calls import call_method, wait_until
 from tests.coordinator.test_trim_requests import request_trim
 from tests.simulation import clients
 from tests.simulation import cluster as cluster_module
@@ -219,17 +219,6 @@ def test_invalid_retrained_ranges_are_refused(simulation: Simulation, ranges) ->
     assert isinstance(result, InvalidInputError)
 
 
-def test_rollback_is_refused_while_a_coordinator_runs_an_earlier_release(simulation: Simulation) -> None:
-    name = get_followers(simulation)[0].name
-    fault = LinkFault(frozenset([name]), None, lambda message: isinstance(message, CoordinatorHeartbeat))
-    fault.transform = lambda heartbeat: replace(heartbeat, compute_version=0)
-    simulation.cluster.network.add_fault(fault)
-    simulation.scheduler.run_for(1)
-    command = RollbackCommand(simulation.cluster, 2)
-    wait_until(simulation, lambda: command.result)
-    assert f"{name} runs an earlier release" in str(command.result)
-
-
 def test_state_is_served_only_to_holders_of_its_stage(simulation: Simulation) -> None:
     cluster, readers = simulation.cluster, set()
     command, _ = start_blocked_rollback(simulation)
@@ -360,16 +349,6 @@ def test_empty_step_commits_only_after_a_majority_has_stored_its_batch(simulatio
     simulation.cluster.network.remove_fault(fault)
     wait_until(simulation, lambda: command.result)
     assert command.result.step
-
-
-def test_command_of_an_earlier_release_gets_an_error_for_a_cancellation(simulation: Simulation) -> None:
-    """That command does not read `RollbackProgress.failure`."""
-    command, _ = start_blocked_rollback(simulation)
-    command.node.kill()
-    wait_until(simulation, lambda: get_state(simulation).settings.rollback.is_cancelled)
-    target = get_state(simulation).settings.rollback.target
-    result = call_method(simulation, "request_rollback", replace(command.request, revision=None), target)
-    assert isinstance(result, ConflictError) and "cancelled" in str(result)
 
 
 def test_rollback_does_not_wait_for_the_running_call_of_a_slow_model() -> None:

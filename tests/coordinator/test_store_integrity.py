@@ -115,7 +115,7 @@ def test_terms_that_an_earlier_release_dropped_still_count() -> None:
     assert unverified_terms == [*range(1, 100 - MAX_ENDED_TERMS), 149 - MAX_ENDED_TERMS]
 
 
-def test_earlier_release_drops_the_checksum_when_it_writes() -> None:
+def test_store_of_an_earlier_release_without_a_checksum_is_intact() -> None:
     fields = [(field.name, field.type) for field in msgspec.structs.fields(Lineage)]
     earlier_type = msgspec.defstruct("Lineage", fields[:-1], array_like=True)
     lineage = msgspec.msgpack.decode(schema.encode_value(Lineage(1, 1, checksum=b"1")), type=earlier_type)

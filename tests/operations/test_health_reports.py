@@ -322,20 +322,6 @@ def test_idle_node_whose_data_directory_has_become_empty_does_not_count(is_worke
         assert not is_stop_approved(simulation, stopped)
 
 
-def test_holder_of_an_earlier_release_counts_without_a_probe():
-    with create_simulation() as simulation:
-        simulation.warm_up()
-        leaver, *others = simulation.cluster.get_holders(0)
-        coordinator = simulation.cluster.get_leader().process.machine
-        readiness, report = (
-            coordinator.context.readiness,
-            coordinator.node.leader.fleet.workers[others[0].name].report,
-        )
-        request_time = readiness.request_stage_probe(get_worker_status(simulation, leaver).stage)
-        assert readiness.find_holder_problem(report, request_time) is not None
-        assert readiness.find_holder_problem(structs.replace(report, passed_probe=None), request_time) is None
-
-
 def test_hung_coordinator_majority_is_unhealthy():
     with create_simulation() as simulation:
         simulation.warm_up()

@@ -6,14 +6,12 @@ from collections.abc import Callable
 from dataclasses import replace
 
 import pytest
-from msgspec import structs
 
-from livestage.protocol.messages import Heartbeat, Role
+from livestage.protocol.messages import Role
 from livestage.protocol.status import HaltReason
 from livestage.storage.witness_file import WITNESS_FILE
 from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY, RECORD_DIRECTORY, get_record_path
 from tests.simulation.floor_checker import check_floor_periodically
-from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.profiles import heal_and_require_progress
@@ -122,21 +120,6 @@ def test_lagging_holder_of_a_lost_stage_survives_the_reclaim_of_the_adjacent_sta
             cluster.start_node(node)
         cluster.network.remove_all_faults()
         simulation.require_progress("the_link_returns")
-
-
-def test_drain_of_an_earlier_release_beside_a_lagging_survivor_is_at_risk() -> None:
-    with create_simulation(settings=LAGGING_SURVIVOR_SETTINGS) as simulation:
-        simulation.warm_up()
-        simulation.cluster.network.add_fault(
-            LinkFault(
-                matches=lambda message: isinstance(message, Heartbeat),
-                transform=lambda heartbeat: structs.replace(heartbeat, compute_version=0),
-            )
-        )
-        leavers = drain_beside_lagging_survivor(simulation)
-        simulation.scheduler.run_for(2)
-        risks = [drain.risk for drain in simulation.cluster.get_status().drains_at_risk]
-        assert len(risks) == len(leavers) and all("an earlier release" in risk for risk in risks)
 
 
 def test_former_holders_replace_the_holders_beside_a_lagging_survivor() -> None:

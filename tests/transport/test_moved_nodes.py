@@ -44,16 +44,16 @@ def test_old_host_of_a_moved_node_returns(tmp_path: Path, monkeypatch: pytest.Mo
     run_event_loop(send_after_the_return())
 
 
-@pytest.mark.parametrize("announced_address", ["own", "none", "same"])
+@pytest.mark.parametrize("announced_address", ["own", "same"])
 def test_old_host_connects_first(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, announced_address: str
 ) -> None:
-    """An earlier release announces no address, and both hosts announce the same one if it is a DNS name."""
+    """Both hosts announce the same address if it is a DNS name."""
 
     async def send_on_both_channels(fleet: Fleet, _: pytest.MonkeyPatch) -> None:
         peer, moved = fleet.add_node("peer", "coordinator"), fleet.add_node("moved", "coordinator")
         old = fleet.add_node("moved", "coordinator", tls=moved.tls, host="127.0.0.2")
-        old._network._own_address = {"own": old.address, "none": "", "same": moved.address}[announced_address]
+        old._network._own_address = {"own": old.address, "same": moved.address}[announced_address]
         peer.set_address("moved", moved.address)
         messages = [FetchBatch(1, bytes(32)), StoreBatch(1, bytes(32), memoryview(b"batch"))]
         arrivals, deliver = [], peer._network._deliver_message

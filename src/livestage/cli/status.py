@@ -81,7 +81,7 @@ def format_details(status: ClusterStatus) -> Iterator[str]:
 
 def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
     yield "Job", f"{status.job_name} ({status.job_id})"
-    if status.has_compute_fixes is False:
+    if not status.has_compute_fixes:
         yield "Upgrade", "the job lacks this release's compute_version and its fixes; see `livestage events`"
     if status.revision:
         need = "still need" if status.is_earlier_revision_needed else "no longer need"

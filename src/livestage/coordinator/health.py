@@ -412,7 +412,7 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
         others = f" {len(faulty) - 1} more have a problem." if len(faulty) > 1 else ""
         message = f"{faulty[0].name} has a problem: {faulty[0].problem}.{others}"
         yield Condition(Kind.WORKER_PROBLEM, WARNING, message, "See `livestage status --workers`.")
-    if facts.compute_upgrade_error is not None:  # A client of an earlier release decodes no new kind.
+    if facts.compute_upgrade_error is not None:
         message = f"The job still computes without this release's fixes: {facts.compute_upgrade_error}."
         yield Condition(Kind.WORKER_PROBLEM, WARNING, message, "Correct that, and run `livestage update`.")
     if quarantined := [worker.name for worker in facts.workers if worker.is_live and worker.is_quarantined]:

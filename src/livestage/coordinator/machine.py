@@ -457,9 +457,7 @@ class Coordinator:
         self, request: RollbackRequest, target: Rollback, callback: ResultCallback[RollbackProgress]
     ) -> None:
         """Repeat the call until the result has a step. The caller has read `target` from the log."""
-        self._run_confirmed_request(
-            lambda leader: leader.rollbacks.handle_request(request, target, self.get_node().peers), callback
-        )
+        self._run_confirmed_request(lambda leader: leader.rollbacks.handle_request(request, target), callback)
 
     def change_coordinators(
         self, request: CoordinatorChangeRequest, callback: ResultCallback[CoordinatorChangeProgress]

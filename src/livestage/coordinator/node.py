@@ -26,7 +26,7 @@ from livestage.coordinator.schema import Leadership, StoredState
 from livestage.protocol import messages, replication
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import COMPUTE_VERSION, JobManifest
+from livestage.protocol.job import JobManifest
 from livestage.protocol.metadata import MetadataStore, TransactionResult
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import CommitRecord
@@ -176,7 +176,6 @@ class Node:
             spooled_steps=self._local_log.get_spooled_steps(),
             spool_ranges=self._local_log.list_spool_ranges(),
             status=self._local_log.get_status(),
-            compute_version=COMPUTE_VERSION,
             requested_probe=context.readiness.coordinator_probe,
             passed_probe=context.disk_lane.passed_probe,
             revocation_tag=self.revocations.enforced.tag,

@@ -1,7 +1,6 @@
 """The one rule by which a node counts when another leaves. See journal/false-health-reports.md.
 
 After the request, the node must have synced a file, reached its peers and its executor, and had the head.
-A node of an earlier release runs no probe, so it counts on its heartbeats alone.
 """
 
 import bisect
@@ -64,10 +63,8 @@ class Readiness:
 
     def has_reached_holders(self, report: Heartbeat, request_time: float, names: Set[str]) -> bool:
         """Return whether one of `names`, which hold an adjacent stage, has answered since `request_time`."""
-        return report.answered_probe is None or (
-            self._has_passed(report.answered_probe, request_time)
-            and not names.isdisjoint(report.reached_holders)
-        )
+        has_answer = self._has_passed(report.answered_probe, request_time)
+        return has_answer and not names.isdisjoint(report.reached_holders)
 
     def find_coordinator_problem(
         self, heartbeat: CoordinatorHeartbeat | None, request_time: float, head: int, tail: int
@@ -81,7 +78,7 @@ class Readiness:
             return f"is copying the log up to step {head}, and the batches up to step {tail}"
         return None
 
-    def _has_passed(self, passed: ReadinessProbe | None, request_time: float) -> bool:
-        if passed is None or not request_time:
+    def _has_passed(self, passed: ReadinessProbe, request_time: float) -> bool:
+        if not request_time:
             return True
         return passed.incarnation == self._incarnation and passed.request_time >= request_time

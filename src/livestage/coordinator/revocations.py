@@ -51,11 +51,11 @@ class Revocations:
             if self.enforced.entries != previous:
                 self._context.environment.set_revoked(self.enforced.entries)
 
-    def handle_worker_tag(self, worker: str, tag: bytes | None) -> None:
+    def handle_worker_tag(self, worker: str, tag: bytes) -> None:
         """Ask a worker for its list, unless this coordinator knows it."""
         if len(self._heard_workers) < MAX_REGISTRATION_COUNT:
             self._heard_workers.add(worker)
-        known_tags = (None, b"", self.enforced.tag, self._reports.get(worker, self.enforced).tag)
+        known_tags = (b"", self.enforced.tag, self._reports.get(worker, self.enforced).tag)
         if tag not in known_tags and worker in self._heard_workers:
             self._report_deadlines.setdefault(worker, self._context.get_time() + TIMEOUTS.demotion_s)
             self._context.environment.send(worker, RequestRevocations())
@@ -121,7 +121,6 @@ class Revocations:
         return bool(expected.tag) and hmac.compare_digest(expected.tag, report.tag)
 
     def _is_list_confirmed(self, leader: Leader) -> bool:
-        """A node of an earlier release reports no tag and has no lease, so waiting for it gains nothing."""
         heartbeats = [
             *(
                 self._peers.heartbeats.get(name)
@@ -134,6 +133,4 @@ class Revocations:
                 if worker.member.stage is not None and name not in self.enforced.entries
             ),
         ]
-        return all(
-            item is not None and item.revocation_tag in (None, self.enforced.tag) for item in heartbeats
-        )
+        return all(item is not None and item.revocation_tag == self.enforced.tag for item in heartbeats)

@@ -157,7 +157,7 @@ class RollbackRequest(_Request, frozen=True):
     """Random, and the same in every request of one rollback."""
     previous_id: Count
     """`ClusterStatus.last_rollback_id`, so the request takes effect once and in order."""
-    revision: Count | None = None
+    revision: Count
     """The number of the revision that has loaded the state, and has accepted the retrained batches."""
     retrained_ranges: tuple[tuple[PositiveCount, PositiveCount], ...] = ()
     """The first and the last step of each, in ascending order."""

@@ -17,7 +17,7 @@ from livestage.protocol.shards import ShardResult, StepAssignment, SumResult
 from livestage.protocol.state import StateDescriptor
 from livestage.protocol.witness import Position, Witness
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 NO_VERSION = -1
 VERIFIED_GENERATION = -1
 """The generation of a tensor that matches a commit record, and so is valid in every generation."""
@@ -160,20 +160,17 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     rollback: RollbackReport | None = None
     uptime_s: Annotated[float, Meta(ge=0)] = 0.0
     """Since the process started. 0 once it has a view, since only its registration needs it."""
-    compute_version: int = 0
-    """The highest that the sender can read."""
-    passed_probe: ReadinessProbe | None = None
-    """`None` from earlier releases, which run no probes."""
+    passed_probe: ReadinessProbe = ReadinessProbe()
     is_disk_stalled: bool = False
     """A write that votes wait for has not returned for `TIMEOUTS.hang_s`."""
-    revocation_tag: bytes | None = None
-    """That of the revocation list on the worker's disk. `None` from earlier releases."""
+    revocation_tag: bytes = b""
+    """That of the revocation list on the worker's disk."""
     is_lease_requested: bool = False
     """Asks the leader to repeat the last view, which shows that its revocation list is current."""
     has_silent_gradient_source: bool = False
     """A member of the stage from which this worker awaits a piece or a sum does not answer its polls."""
-    answered_probe: ReadinessProbe | None = None
-    """The newest probe that a holder of each adjacent stage has answered. `None` from earlier releases."""
+    answered_probe: ReadinessProbe = ReadinessProbe()
+    """The newest probe that a holder of each adjacent stage has answered."""
     reached_holders: tuple[str, ...] = ()
     """The holders of adjacent stages that have answered since `answered_probe` was requested."""
     failed_witness_position: Position = Position()
@@ -285,8 +282,8 @@ class View(Message, frozen=True, kw_only=True):
     rollback: Rollback | None = None
     """Of a rollback that has neither committed nor been cancelled. Holders download its state."""
     probe: ReadinessProbe = ReadinessProbe()
-    revocation_tag: bytes | None = None
-    """That of `revoked`. `None` from earlier releases."""
+    revocation_tag: bytes = b""
+    """That of `revoked`."""
 
     @property
     def is_holder(self) -> bool:
@@ -462,10 +459,7 @@ class PinRelease(BulkMessage, frozen=True):
 
 
 class RecordOffer(BulkMessage, frozen=True):
-    """`livestage rollback` has the states of `step`.
-
-    That of an earlier release has the step records of `step`, which is then the pending one.
-    """
+    """`livestage rollback` has the states of `step`."""
 
     step: int
 

@@ -36,20 +36,17 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     """How many workers the sender hears."""
     disk_problem_count: int
     last_disk_problem: str
-    compute_version: int = 0
-    """The highest that the sender can read."""
-    requested_probe: ReadinessProbe = ReadinessProbe()
-    passed_probe: ReadinessProbe | None = None
-    """`None` from earlier releases, which run no probes."""
-    revocation_tag: bytes | None = None
-    """That of the revocation list that the sender enforces. `None` from earlier releases."""
-    is_copy_durable: bool = False
+    requested_probe: ReadinessProbe
+    passed_probe: ReadinessProbe
+    revocation_tag: bytes
+    """That of the revocation list that the sender enforces."""
+    is_copy_durable: bool
     """The copy of the store is on disk, also if the sender still waits for the workers' reports."""
-    spooled_steps: tuple[int, int] = (0, 0)
+    spooled_steps: tuple[int, int]
     """A half-open range of committed steps that the sender has on disk, although its log ends before them."""
-    redirected_producers: tuple[str, ...] = ()
+    redirected_producers: tuple[str, ...]
     """They keep returning to the sender, which could lead. See `handover.py`."""
-    spool_ranges: tuple[tuple[int, int], ...] = ()
+    spool_ranges: tuple[tuple[int, int], ...]
     """The half-open ranges of all steps in the sender's spool, also those from before its restart."""
 
 

@@ -279,8 +279,8 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     last_spike_step: int | None = None
     retrain_batch_count: int = 0
     """The batches of `rollback --retrain` that the leader has yet to queue."""
-    has_compute_fixes: bool | None = None
-    """Whether the job has the current `compute_version`. A leader of an earlier release does not say."""
+    has_compute_fixes: bool = True
+    """Whether the job has the current `compute_version`."""
     compute_upgrade_error: str | None = None
     """Why the workers' last trial of the revision that adds `compute_version` failed."""
 

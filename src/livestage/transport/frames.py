@@ -51,7 +51,7 @@ class Hello(Struct, frozen=True, kw_only=True):
     is_client: bool = False
     """The process is not a node. With a coordinator's certificate, it is treated as an operator."""
     address: str = ""
-    """Where the process expects to be dialed. Empty from a client or an earlier release."""
+    """Where the process expects to be dialed. Empty from a client."""
 
 
 class Segment(Message, frozen=True):

@@ -28,7 +28,7 @@ from livestage.worker.record_store import RecordStore
 from livestage.worker.report import FileKind
 
 BASE_CHECKPOINT_VERSION = NO_VERSION
-"""As the version of a state, it requests the oldest checkpoint's file. Earlier releases refuse it."""
+"""As the version of a state, it requests the oldest checkpoint's file."""
 
 
 @dataclass(eq=False)

@@ -18,7 +18,7 @@ from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
-from livestage.protocol.job import COMPUTE_VERSION, JobManifest
+from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, ReadRequest, ReportRevocations, Role, View
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import Revision
@@ -385,7 +385,6 @@ class WorkerMachine:
             transfer_s=session.get_transfer_s() if session else {},
             rollback=session.create_rollback_report() if session else None,
             counters=report.counters,
-            compute_version=COMPUTE_VERSION,
             passed_probe=self._readiness.passed_probe,
             answered_probe=self._readiness.neighbors.answered_probe,
             reached_holders=self._readiness.neighbors.reached_holders,

@@ -84,7 +84,6 @@ class _Fetch:
     retry_time: float = field(default=-math.inf)
     request_count: int = 0
     mismatch_count: int = 0
-    offering_peers: tuple[str, ...] = ()
 
 
 class RecordFetcher:
@@ -131,10 +130,6 @@ class RecordFetcher:
         download = self._fetches[step].download if step in self._fetches else None
         return download is not None and download.read.refusing_sources.issuperset(sources)
 
-    def handle_offer(self, peer: str, step: int) -> None:
-        if step in self._fetches:
-            self._fetches[step].offering_peers = (peer,)
-
     def fetch_records(self, view: View, commits: list[StageCommit], can_download: bool) -> None:
         """Work toward the records of `commits`, and forget all others."""
         old, self._fetches = self._fetches, {}
@@ -177,7 +172,7 @@ class RecordFetcher:
         if fetch.download is None:
             fetch.download = RecordDownload(step)
             self._reader.add_read(fetch.download.read)
-        sources = [*view.get_copy_sources(), *fetch.offering_peers]
+        sources = view.get_copy_sources()
         fetch.download.read.sources = [name for name in fetch.download.read.sources if name in sources]
         if not fetch.download.read.sources and now >= fetch.retry_time:
             # A source that lacked the record may not have seen the commit yet.

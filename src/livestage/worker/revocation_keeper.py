@@ -29,7 +29,7 @@ class RevocationKeeper:
         self._write_time = -math.inf
         """The earliest time of the next write."""
         self._renewal_time = math.inf
-        """Infinite before the first view, and under a leader of an earlier release, which renews no lease."""
+        """Infinite before the first view."""
 
     @property
     def is_renewal_due(self) -> bool:
@@ -40,9 +40,6 @@ class RevocationKeeper:
 
     def handle_view(self, view: View, previous: View | None) -> None:
         """A leader that is cut off can still change a view, but neither commits nor repeats one."""
-        if view.revocation_tag is None:
-            self._renewal_time = math.inf
-            return
         self._newest_list = RevocationList(view.revoked, view.revocation_tag)
         if (
             previous is None

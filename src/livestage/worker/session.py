@@ -103,7 +103,6 @@ class StageSession:
                 self._inputs.handle_batch_message(sender, message, self.stepper.next_step)
                 self._update_parts()
             case messages.RecordOffer() if is_operator(sender):
-                self._inputs.record_fetcher.handle_offer(sender, message.step)
                 self._rollback.handle_offer(sender, message.step)
             case messages.CommitResponse():
                 self._commits.handle_response(message)

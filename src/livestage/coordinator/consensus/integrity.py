@@ -1,7 +1,7 @@
 """Detects damage to the metadata store. Neither etcd nor SQLite verifies a value when it reads it.
 
 The lineage, which every transaction writes, has a checksum of itself and of all keys but the term and the
-lease. A leader of an earlier release drops that field, so its writes leave no outdated checksum.
+lease. The store of an earlier release has none until the next leader's first transaction.
 """
 
 import msgspec

@@ -1,7 +1,6 @@
 """What a coordinator has heard from the other coordinators, and how many workers it hears."""
 
 from livestage.coordinator.context import Context
-from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.replication import CoordinatorHeartbeat
 
 PEER_TIMEOUT_S = 0.8
@@ -52,18 +51,6 @@ class Peers:
 
     def discard_unlisted_peers(self) -> None:
         self.heartbeats = {name: item for name, item in self.heartbeats.items() if self.is_listed(name, item)}
-
-    def require_current_release(self, operation: str) -> None:
-        """A peer that was never heard is current only if the job is one that no earlier release can read."""
-        for name in self._context.peer_names:
-            heartbeat = self.heartbeats.get(name)
-            if heartbeat is None and not self._context.job.has_compute_fixes:
-                raise InvalidInputError(
-                    f"{name} has not reported its release: start it with this one, or remove it with "
-                    f"`livestage change-coordinators`, before {operation}"
-                )
-            if heartbeat is not None and not heartbeat.compute_version:
-                raise InvalidInputError(f"{name} runs an earlier release: upgrade it before {operation}")
 
     def list_absent_peers(self) -> list[str]:
         return sorted(set(self._context.peer_names) - self.get_live_peers().keys())

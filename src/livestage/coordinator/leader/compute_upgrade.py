@@ -1,13 +1,9 @@
-"""Gives a job of an earlier release the current `compute_version`, by a revision that changes nothing else.
-
-A node of an earlier release cannot read that revision, so it waits until every node has been upgraded.
-"""
+"""Gives a job of an earlier release the current `compute_version`, by a revision with no other change."""
 
 import math
 
 from msgspec.structs import replace
 
-from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import ConflictError
 from livestage.coordinator.leader.fleet import Fleet, count_hosts
@@ -18,25 +14,19 @@ from livestage.protocol.job import COMPUTE_VERSION
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.releases import resolve_import_seeds
 from livestage.protocol.revisions import describe_legacy_revision
-from livestage.protocol.text import format_names
 
 RETRY_INTERVAL_S = 3600.0
-"""Between failed trials, each of which builds every stage again, and between reports of old nodes."""
-REPORT_DELAY_S = 60.0
+"""Between failed trials, each of which builds every stage again."""
 
 
 class ComputeUpgrade:
-    def __init__(
-        self, context: Context, state: StoredState, peers: Peers, fleet: Fleet, revisions: Revisions
-    ) -> None:
+    def __init__(self, context: Context, state: StoredState, fleet: Fleet, revisions: Revisions) -> None:
         self._context = context
         self._error: str | None = None
         self._state = state
-        self._peers = peers
         self._fleet = fleet
         self._revisions = revisions
         self._retry_time = -math.inf
-        self._report_time = context.get_time() + REPORT_DELAY_S
         self._attempt_id: int | None = None
 
     def get_error(self) -> str | None:
@@ -49,23 +39,8 @@ class ComputeUpgrade:
             return
         if proposal is not None and proposal.proposal_id != self._attempt_id:
             return
-        if names := self._list_old_nodes():
-            if context.get_time() >= self._report_time:
-                self._report_wait(f"{format_names(names)} have not reported it; upgrade or revoke them")
-        elif proposal is not None or self._has_current_holders():
+        if proposal is not None or self._has_current_holders():
             self._propose_revision(is_new=proposal is None)
-
-    def _list_old_nodes(self) -> list[str]:
-        heartbeats = [
-            *((name, self._peers.heartbeats.get(name)) for name in self._context.peer_names),
-            *((name, worker.heartbeat) for name, worker in self._fleet.workers.items()),
-        ]
-        return sorted(
-            name
-            for name, heartbeat in heartbeats
-            if name not in self._state.settings.revoked
-            and (heartbeat is None or heartbeat.compute_version < COMPUTE_VERSION)
-        )
 
     def _has_current_holders(self) -> bool:
         """A trial needs a loaded state, and would delay a stage that is recovering."""
@@ -95,7 +70,6 @@ class ComputeUpgrade:
             self._report_wait(f"{error}; correct that, and run `livestage update`")
 
     def _report_wait(self, reason: str) -> None:
-        self._report_time = self._context.get_time() + RETRY_INTERVAL_S
         self._context.report_incident(
             "control", f"The job does not have compute_version {COMPUTE_VERSION} yet, because {reason}"
         )

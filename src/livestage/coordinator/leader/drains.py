@@ -159,11 +159,6 @@ class DrainForecast:
             return copy_s, f"no server can take over stage {index}, which would have fewer than two holders"
         # The learner then needs a second copy, and a replay.
         backfill_s = TIMEOUTS.backfill_s + copy_s + TIMEOUTS.trend_s if self._is_floor_blocked() else 0.0
-        if backfill_s and not all(s.can_backfill for s in stage.holders + stage.learners if s.is_live):
-            return copy_s, (
-                f"stage {index} has workers of an earlier release, so it may get no new holder until the "
-                "lagging holder of the lost stage has caught up, or that stage is recovered"
-            )
         expected_s += backfill_s
         throttled_s = self._estimate_replacement(stage, self._throttled_times_s, copy_s) + backfill_s
         needed_s = throttled_s + compute_handoff_time(state_bytes)

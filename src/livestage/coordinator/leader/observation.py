@@ -30,7 +30,6 @@ def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int
         server.is_refused = member.role is Role.SPARE  # Nothing is known of its disk or fingerprint yet.
     else:
         _observe_heartbeat(server, heartbeat, stage_count)
-        server.can_backfill = heartbeat.compute_version > 0
     if member.stage is not None:
         server.has_state = member.role is Role.HOLDER or worker.needed_version != NO_VERSION or not heartbeat
         server.has_lost_state = worker.has_lost_state

@@ -6,7 +6,6 @@ A proposal exists only in this leader's memory, for as long as its client repeat
 transaction stores the revision and increments the generation, so no step mixes two revisions.
 """
 
-from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ConflictError
 from livestage.coordinator.leader.commands import add_settings
@@ -35,14 +34,11 @@ _OPERATIONAL_CHANGES = tuple(
 
 
 class Revisions:
-    def __init__(
-        self, context: Context, state: StoredState, peers: Peers, fleet: Fleet, sequencer: Sequencer
-    ) -> None:
+    def __init__(self, context: Context, state: StoredState, fleet: Fleet, sequencer: Sequencer) -> None:
         self.proposal: Proposal | None = None
         self.is_due = False
         self._context = context
         self._state = state
-        self._peers = peers
         self._fleet = fleet
         self._sequencer = sequencer
         self._proposed_manifest = context.manifest
@@ -60,7 +56,6 @@ class Revisions:
             return RevisionProgress(settings.revision_step)
         if manifest.revision != (number := get_revision_number(settings.revision)) + 1:
             raise ConflictError(f"another update has stored revision {number}; repeat the command")
-        self._peers.require_current_release("an update")  # An earlier one cannot read `compute_version`.
         if self.proposal not in (None, proposal) and (self.is_due or not self._is_automatic):
             raise ConflictError("another update is in progress; repeat the command in a few seconds")
         self.proposal, self._proposed_manifest, self._is_automatic = proposal, manifest, is_automatic

@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import ConflictError
 from livestage.coordinator.leader.commands import add_settings
@@ -64,7 +63,7 @@ class Rollbacks:
         self._requested: tuple[RollbackRequest, Rollback] | None = None
         self._attempt = _Attempt(0, context.get_time())
 
-    def handle_request(self, request: RollbackRequest, target: Rollback, peers: Peers) -> RollbackProgress:
+    def handle_request(self, request: RollbackRequest, target: Rollback) -> RollbackProgress:
         """`target` has the committed digests of `request.version`."""
         stored = self._state.settings.rollback
         if stored is None or (stored.attempt_id, stored.target) != (request.attempt_id, target):
@@ -73,15 +72,10 @@ class Rollbacks:
                 # A delayed request can still be stored, but no holder gets an image for it.
                 return RollbackProgress(failure=_CANCELLED_BY_CLIENT)
             self._check_request(request)
-            # As the leader, a coordinator of an earlier release would drop the batches to retrain.
-            peers.require_current_release("a rollback")
             self._requested = (request, target)
             return RollbackProgress()
         if stored.is_cancelled:
-            failure = stored.failure or "the leader did not hear its command"
-            if request.revision is None:  # The command of an earlier release ends only after an error.
-                raise ConflictError(f"the rollback was cancelled: {failure}")
-            return RollbackProgress(failure=failure)
+            return RollbackProgress(failure=stored.failure or "the leader did not hear its command")
         if self._state.get_active_rollback() is None:
             return RollbackProgress(stored.step, stored.last_skipped_step)
         attempt = self._get_attempt(stored)
@@ -142,8 +136,6 @@ class Rollbacks:
 
     def _check_request(self, request: RollbackRequest) -> None:
         state, ranges = self._state, request.retrained_ranges
-        if request.revision is None:
-            raise InvalidInputError("revision is missing: run `livestage rollback` of the fleet's version")
         if request.version < (base_step := state.settings.base_step):
             raise InvalidInputError(
                 f"version = {request.version}: the log was trimmed up to step {base_step}"

@@ -33,10 +33,7 @@ MAX_CACHED_OBJECTS = 4
 
 
 def encode_record_count(record_count: int) -> bytes:
-    """Return the `digest` of a request for up to `record_count` log entries without their batches.
-
-    Release 5548648 ignores it and sends whole entries. It could not decode a new `ObjectKind`.
-    """
+    """Return the `digest` of a request for up to `record_count` log entries without their batches."""
     return record_count.to_bytes(8, "little")
 
 

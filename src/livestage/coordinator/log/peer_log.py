@@ -72,7 +72,7 @@ class PeerLog:
     def read_records(
         self, first_step: int, last_step: int, callback: ResultCallback[list[CommitRecord]]
     ) -> None:
-        """Like `read_entries`. Only a peer of an earlier release also sends the batches."""
+        """Like `read_entries`, without the batches."""
         count = last_step - first_step + 1
 
         def handle_result(result: list[LogEntry] | LivestageError) -> None:

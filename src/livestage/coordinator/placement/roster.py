@@ -61,8 +61,6 @@ class Server:
     """The peers that have the version which this learner is copying."""
     has_disk_error: bool = False
     is_refused: bool = False
-    can_backfill: bool = True
-    """False for an earlier release, which neither serves nor downloads an earlier checkpoint."""
     is_cooling_down: bool = False
     is_stalled: bool = False
     """A learner has made no progress for so long that the stage needs another."""

@@ -16,7 +16,7 @@ COMPARED_RESULT_COUNT = 1000
 """A repeat of one of the newest results is recognized."""
 _CURVE_KEY = "events/curve"
 _DIGEST_FIELD = "digest"
-"""Of a stored curve point's other fields. An earlier release ignores it, and drops it when it writes."""
+"""Of a stored curve point's other fields. The points of an earlier release have none."""
 
 
 class EventHistory(PagedHistory[Event, Observation]):

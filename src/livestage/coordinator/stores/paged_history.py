@@ -2,9 +2,7 @@
 
 Its keys are apart from the job's, and no transaction of the job compares them. A damaged item or
 observation counts as lost, like all of them after a loss of the store, and does not stop the coordinators.
-
-An earlier release writes no digests, and leaves no outdated ones: it replaces the version, which has those of
-the head, and only appends to a page, whose digests are one for each item.
+Items that an earlier release stored have no digests.
 """
 
 import asyncio
