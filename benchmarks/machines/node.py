@@ -16,7 +16,11 @@ from benchmarks.machines import observation
 from livestage.executor.lifetime import exit_with_parent
 from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME
 from livestage.testbed import linux
-from livestage.testbed.checking.disk_inspection import inspect_coordinator_log, inspect_worker_disk
+from livestage.testbed.checking.disk_inspection import (
+    inspect_coordinator_log,
+    inspect_membership,
+    inspect_worker_disk,
+)
 
 
 class Node:
@@ -95,7 +99,9 @@ class Node:
             return {
                 "kind": "log",
                 "node": self._name,
+                "boot_id": boot_id,
                 "hashes": inspect_coordinator_log(self._data_directory),
+                "membership": inspect_membership(self._data_directory),
             }
         contents = inspect_worker_disk(self._name, self._data_directory, 0.0)
         return {"kind": "disk", "node": self._name, "boot_id": boot_id, "contents": contents}

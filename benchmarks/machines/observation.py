@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from livestage.testbed.checking.history import Fault, History, WorkerDisk
+from livestage.testbed.checking.history import Fault, History, StoredMembership, WorkerDisk
 
 PORT = 7600
 HEARTBEAT_INTERVAL_S = 0.1
@@ -158,6 +158,8 @@ def add_observations(history: History, directory: Path, time_zero_unix_s: float)
             history.coordinator_logs[report["node"]] = {
                 int(step): value for step, value in report["hashes"].items()
             }
+            if report["boot_id"] is None:
+                history.final_memberships.append(msgspec.convert(report["membership"], StoredMembership))
         if report["kind"] != "disk":
             continue
         disk = msgspec.convert(report["contents"], WorkerDisk)

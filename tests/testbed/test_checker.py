@@ -25,6 +25,7 @@ from livestage.testbed.checking.history import (
     ObservedCommit,
     StatusSample,
     StoredCheckpoint,
+    StoredMembership,
     StoredRecord,
     Submission,
     WorkerDisk,
@@ -174,6 +175,16 @@ def halt_and_resume(history, resume_delay_s=1.0, is_reported=True):
         history.samples += [create_sample(5.0, halted_stage=1), create_sample(54.0)]
 
 
+def empty_final_disk(history, *stages_by_version):
+    """`e` has replaced `a`, whose stage in each version of the membership is in `stages_by_version`."""
+    history.final_disks[0] = replace(history.final_disks[0], node="e")
+    history.final_disks.append(WorkerDisk(node="a", time_s=1000.0, checkpoints=[], records=[]))
+    history.final_memberships = [
+        StoredMembership(version=version, stages={} if stage is None else {"a": stage})
+        for version, stage in enumerate(stages_by_version)
+    ]
+
+
 MUTATIONS = {
     "one voter": (
         "P1",
@@ -197,6 +208,13 @@ MUTATIONS = {
         "P1",
         "version -1",
         lambda h, e: change_item(h.crash_disks[0].checkpoints, 0, state_digest=""),
+    ),
+    "empty disk of a member": ("P1", "version -1", lambda h, e: empty_final_disk(h, None, 1, 0)),
+    "empty disk without a membership": ("P1", "version -1", lambda h, e: empty_final_disk(h, None)),
+    "crashed holder that left later": (
+        "P1",
+        "only version 12",
+        lambda h, e: (empty_final_disk(h, None, 1), h.crash_disks[0].records.pop()),
     ),
     "one final copy": ("P1", "on 1 disks", lambda h, e: h.final_disks.pop()),
     "gap in the log": ("P2", "has step 8", lambda h, e: (e.records.pop(6), e.batch_digests.pop(6))),
@@ -250,6 +268,7 @@ ALLOWED = {
     "undisturbed": lambda history: None,
     "planned stall within the limit": lambda history: delay_commits(history, 14, 4.9),
     "recovery within the limit": lambda history: crash_and_delay(history, 29),
+    "new stage after the last sample": lambda history: empty_final_disk(history, None, 0, 1),
     "reported halt": halt_and_resume,
 }
 

@@ -90,12 +90,18 @@ def _find_rebuildable_version(disk: WorkerDisk, stage: int, evidence: Evidence) 
     return newest_version
 
 
+def _has_left_stage(history: History, node: str, stage: int) -> bool:
+    """Return whether the leader's last stored membership lets `node` delete its state of `stage`."""
+    newest = max(history.final_memberships, key=lambda membership: membership.version, default=None)
+    return newest is not None and newest.version > 0 and newest.stages.get(node) != stage
+
+
 def _check_disks(timeline: Timeline, evidence: Evidence) -> Iterator[str]:
     """A stopped holder's disk must rebuild the last step that counted its vote."""
     history = timeline.history
     if evidence.log_error is not None or not history.samples:
         return
-    for disk in (*history.crash_disks, *history.final_disks):
+    for index, disk in enumerate((*history.crash_disks, *history.final_disks)):
         own_faults = [fault for fault in history.faults if fault.node == disk.node]
         restarts = [fault.get_end_s() for fault in own_faults if fault.disk != "keep"]
         damaged_s = max((time_s for time_s in restarts if time_s <= disk.time_s), default=None)
@@ -110,6 +116,8 @@ def _check_disks(timeline: Timeline, evidence: Evidence) -> Iterator[str]:
             continue
         step, stage = votes[-1]
         is_holder = disk.node in timeline.get_sample(disk.time_s).stages[stage].holders
+        if index >= len(history.crash_disks) and _has_left_stage(history, disk.node, stage):
+            continue
         if is_holder and (version := _find_rebuildable_version(disk, stage, evidence)) < step:
             yield (
                 f"{disk.node} voted for step {step} of stage {stage}, but at {disk.time_s:.1f} s its disk "

@@ -4,14 +4,17 @@ import contextlib
 import mmap
 from pathlib import Path
 
+from livestage.coordinator.schema import StoredState
 from livestage.protocol.digests import compute_stream_digest
 from livestage.protocol.errors import LivestageError
+from livestage.protocol.messages import Role
 from livestage.protocol.state import describe_state
 from livestage.storage import checkpoints, step_records, worker_disk
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.log_format import LOG_DIRECTORY
 from livestage.storage.log_reader import LogReader
-from livestage.testbed.checking.history import StoredCheckpoint, StoredRecord, WorkerDisk
+from livestage.storage.store_copy_file import read_store_copy
+from livestage.testbed.checking.history import StoredCheckpoint, StoredMembership, StoredRecord, WorkerDisk
 
 
 def inspect_worker_disk(node: str, data_directory: Path, time_s: float) -> WorkerDisk:
@@ -51,3 +54,11 @@ def inspect_coordinator_log(data_directory: Path) -> dict[int, str]:
             with contextlib.suppress(LivestageError, OSError):
                 hashes[step] = reader.read_record(step).compute_hash().hex()
     return hashes
+
+
+def inspect_membership(data_directory: Path) -> StoredMembership:
+    """Return version 0 if the coordinator has no copy of the metadata store."""
+    state = StoredState.decode(read_store_copy(LocalFileSystem(data_directory))[0].values)
+    members = (member for member in state.members if member.role in (Role.HOLDER, Role.LEARNER))
+    stages = {member.name: member.stage for member in members if member.stage is not None}
+    return StoredMembership(version=state.membership_version, stages=stages)

@@ -101,6 +101,14 @@ class WorkerDisk(Struct, kw_only=True):
     records: list[StoredRecord]
 
 
+class StoredMembership(Struct, kw_only=True):
+    """From a stopped coordinator's copy of the metadata store."""
+
+    version: int
+    stages: dict[str, int]
+    """By name, the stage of each holder and learner."""
+
+
 class History(Struct, kw_only=True):
     format_version: int = HISTORY_FORMAT_VERSION
     coordinators: list[str]
@@ -122,6 +130,8 @@ class History(Struct, kw_only=True):
     """Of all workers, after they were killed."""
     coordinator_logs: dict[str, dict[int, str]] = {}
     """The record hash of each readable step on each coordinator's disk."""
+    final_memberships: list[StoredMembership] = []
+    """Workers can change stages between the last sample and the time of `final_disks`."""
 
 
 def save_history(directory: Path, history: History) -> None:

@@ -23,7 +23,11 @@ from livestage.storage.files import lock_directory
 from livestage.storage.log_format import LOG_DIRECTORY
 from livestage.testbed import disks
 from livestage.testbed.checking.checker import Violation, check_history
-from livestage.testbed.checking.disk_inspection import inspect_coordinator_log, inspect_worker_disk
+from livestage.testbed.checking.disk_inspection import (
+    inspect_coordinator_log,
+    inspect_membership,
+    inspect_worker_disk,
+)
 from livestage.testbed.checking.evidence import collect_evidence
 from livestage.testbed.checking.history import WARMUP_STEP_COUNT, Export, save_history
 from livestage.testbed.checking.recorder import Recorder
@@ -299,6 +303,7 @@ class ScenarioRunner:
             name: inspect_coordinator_log(cluster.get_data_directory(name)) for name in history.coordinators
         }
         history.coordinator_logs = logs
+        history.final_memberships = [inspect_membership(cluster.get_data_directory(name)) for name in logs]
         if not (self._output / LOG_DIRECTORY).exists():
             directory = cluster.get_data_directory(max(logs, key=lambda name: len(logs[name])))
             disks.copy_disk(directory / LOG_DIRECTORY, self._output / LOG_DIRECTORY)
