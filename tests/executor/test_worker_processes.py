@@ -163,3 +163,19 @@ def test_export_of_a_head_that_applied_no_update(tmp_path):
         cluster.client.submit_batch(arrays, "test", 4)
         assert cluster.wait_for_step(4, 30).last_non_finite_step == 4
         assert cluster.client.export_snapshot(tmp_path / "non-finite.safetensors", timeout_s=5) == 4
+
+
+def test_worker_writes_to_no_temporary_directory(tmp_path):
+    (temporary_directory := tmp_path / "temporary").mkdir()
+    change_time_ns = temporary_directory.stat().st_mtime_ns
+    environment = {key: value for key, value in os.environ.items() if key != "TORCHINDUCTOR_CACHE_DIR"}
+    environment["TMPDIR"] = str(temporary_directory)
+    with LocalCluster(tmp_path / "cluster", create_job(), 4, stopped_nodes=["server-0"]) as cluster:
+        command = build_command("worker", "--config", cluster.get_config_path("server-0"))
+        with subprocess.Popen(command, cwd=ROOT, env=environment) as worker:
+            try:
+                cluster.wait_for_status(lambda status: all(len(item.holders) == 2 for item in status.stages))
+                train_step(cluster, 1)
+            finally:
+                worker.kill()
+    assert temporary_directory.stat().st_mtime_ns == change_time_ns

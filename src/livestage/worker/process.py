@@ -42,6 +42,8 @@ def run_worker(config: WorkerConfig, startup_drain: StartupDrain) -> int:
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
     data_directory = Path(config.data_directory)
     file_system = LocalFileSystem(data_directory)
+    # Importing `torch._dynamo` creates this directory, by default after a trial write to the temporary one.
+    os.environ.setdefault("TORCHINDUCTOR_CACHE_DIR", str(data_directory.absolute()))
     core_count = config.core_count or choose_thread_count(
         manifest, count_usable_cores() // config.host_worker_count
     )
