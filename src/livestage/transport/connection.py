@@ -34,7 +34,7 @@ class ConnectionOwner(Protocol):
     """Scratch space that the owner's connections share: `SYSTEM_CALL_BYTES`, and one TLS record."""
 
     def handle_handshake(self, connection: "Connection") -> None:
-        """May raise `InvalidInputError`, which closes the connection."""
+        """May raise `InvalidInputError` or `ssl.SSLError`, which closes the connection."""
 
     def handle_frame(self, connection: "Connection", frame: Frame) -> None:
         """May raise `InvalidInputError`, which closes the connection."""

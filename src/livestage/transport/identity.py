@@ -4,6 +4,7 @@ import contextlib
 import enum
 import os
 import ssl
+import time
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,6 +17,8 @@ from livestage.protocol.revocations import (
 )
 
 AUTHORITY_NAME_PREFIX = "livestage "
+_NO_CHECK_TIME = ssl.VerifyFlags(0x200000)
+"""OpenSSL's `X509_V_FLAG_NO_CHECK_TIME`, for which Python has no name."""
 
 
 class CertificateRole(enum.Enum):
@@ -62,6 +65,18 @@ def is_certificate_revoked(peer_certificate: Mapping[str, Any], entries: Collect
     return any(is_before_cutoff(entry, name, start_time) for entry in entries)
 
 
+def check_expiry(peer_certificate: Mapping[str, Any]) -> None:
+    """Replaces OpenSSL's check of the validity period, for a context without `checks_validity_period`.
+
+    The period's start protects nothing, and a server that boots without a time source precedes it. An
+    authority expires together with its certificates.
+    """
+    if time.time() > ssl.cert_time_to_seconds(peer_certificate["notAfter"]):
+        raise ssl.SSLCertVerificationError(
+            f"the peer's certificate expired on {peer_certificate['notAfter']}, by this host's clock"
+        )
+
+
 class TlsContext(ssl.SSLContext):
     """Gives each new connection the current contents of the `tls` files, so a renewal needs no restart.
 
@@ -69,8 +84,9 @@ class TlsContext(ssl.SSLContext):
     Of this object's own settings, only `check_hostname` applies to them.
     """
 
-    def __init__(self, protocol: int, tls: TlsConfig) -> None:
+    def __init__(self, protocol: int, tls: TlsConfig, checks_validity_period: bool) -> None:
         self._tls = tls
+        self._checks_validity_period = checks_validity_period
         self._file_versions = _read_file_versions(tls)
         self._context = _create_context(protocol, tls)
         self._first_certificate = Path(tls.certificate).read_bytes()
@@ -104,17 +120,19 @@ class TlsContext(ssl.SSLContext):
             self.reload_files()
         context = self._context
         context.check_hostname = self.check_hostname
+        if not self._checks_validity_period:
+            context.verify_flags |= _NO_CHECK_TIME
         return context
 
 
-def create_server_context(tls: TlsConfig) -> TlsContext:
+def create_server_context(tls: TlsConfig, *, checks_validity_period: bool = True) -> TlsContext:
     """Return a TLS 1.3 context that requires a client certificate from `tls.authority`."""
-    return TlsContext(ssl.PROTOCOL_TLS_SERVER, tls)
+    return TlsContext(ssl.PROTOCOL_TLS_SERVER, tls, checks_validity_period)
 
 
-def create_client_context(tls: TlsConfig) -> TlsContext:
+def create_client_context(tls: TlsConfig, *, checks_validity_period: bool = True) -> TlsContext:
     """Return a TLS 1.3 context that verifies the server's host name: see `get_server_hostname`."""
-    return TlsContext(ssl.PROTOCOL_TLS_CLIENT, tls)
+    return TlsContext(ssl.PROTOCOL_TLS_CLIENT, tls, checks_validity_period)
 
 
 def _read_file_versions(tls: TlsConfig) -> list[tuple[int, int, int]]:

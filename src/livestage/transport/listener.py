@@ -27,7 +27,7 @@ class Listener:
         self._on_error = on_error
         self._run_callback = run_callback
         self._loop = asyncio.get_running_loop()
-        self._context = create_server_context(tls)
+        self._context = create_server_context(tls, checks_validity_period=False)
         self._socket = sockets.create_listener(address, listen_host)
         self.port = int(self._socket.getsockname()[1])
         self._is_closed = False

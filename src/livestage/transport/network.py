@@ -37,6 +37,7 @@ from livestage.transport.frames import (
 )
 from livestage.transport.identity import (
     CertificateRole,
+    check_expiry,
     create_client_context,
     is_certificate_revoked,
     parse_identity,
@@ -82,7 +83,7 @@ class Network:
         self.plaintext_buffer = memoryview(bytearray(TLS_RECORD_BYTES))
         self._loop = asyncio.get_running_loop()
         self._tls = tls
-        self._client_context = create_client_context(tls)
+        self._client_context = create_client_context(tls, checks_validity_period=False)
         self._client_context.check_hostname = False  # `handle_handshake` checks the name and the role.
         self._job_id = job_id
         self._session = secrets.token_hex(6)
@@ -170,6 +171,7 @@ class Network:
         state = self._states[connection]
         certificate = connection.stream.session.getpeercert() or {}
         identity = parse_identity(certificate)
+        check_expiry(certificate)
         state.certificate = certificate
         if is_certificate_revoked(certificate, self._revoked_names):
             raise InvalidInputError(f"certificate name = {identity.name!r}: revoked")
