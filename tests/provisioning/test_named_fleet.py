@@ -1,4 +1,4 @@
-"""A fleet with DNS names, on machines that map their own name to 127.0.1.1 as Debian does."""
+"""A fleet with relative and absolute DNS names, on hosts that map their own name to 127.0.1.1, like Debian."""
 
 import contextlib
 import os
@@ -20,7 +20,10 @@ from tests.transport.hosts import run_in_namespace, set_hosts_file
 pytestmark = pytest.mark.cluster
 
 FLEET = FleetConfig(
-    coordinators=tuple(FleetCoordinator(name=f"core-{i}", host=f"core-{i}.test") for i in range(3)),
+    coordinators=tuple(
+        FleetCoordinator(name=f"core-{index}", host=f"core-{index}.{domain}")
+        for index, domain in enumerate(("test", "test.", "test."))
+    ),
     workers=tuple(FleetWorker(name=f"cabinet-{i}", host=f"cabinet-{i}.test") for i in range(2)),
 )
 
@@ -41,7 +44,7 @@ def test_fleet_trains_and_exports(tmp_path):
 
         def configure_names(own_name):
             addresses = {name: network.get_address(name) for name in names} | {own_name: "127.0.1.1"}
-            lines = [f"{address} {name}.test" for name, address in addresses.items()]
+            lines = [f"{address} {name}.test {name}.test." for name, address in addresses.items()]
             set_hosts_file(tmp_path / f"hosts-{len(list(tmp_path.iterdir()))}", lines)
 
         def start_process(name, command):

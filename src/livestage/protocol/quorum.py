@@ -18,7 +18,7 @@ def get_servers(names: Iterable[str], hosts: Hosts) -> set[str]:
 
 def get_host(address: str) -> str:
     """Return the host of `host:port`. Workers with equal hosts share a server."""
-    return address.rpartition(":")[0].lower()
+    return address.rpartition(":")[0].lower().removesuffix(".")
 
 
 def has_hosts_for_quorums(addresses: Iterable[str], stage_count: int) -> bool:

@@ -210,7 +210,7 @@ def _parse_host(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host.strip("[]")))
     except ValueError:
-        return x509.DNSName(host)
+        return x509.DNSName(host.removesuffix("."))  # TLS clients match an absolute name without its dot.
 
 
 def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
