@@ -17,7 +17,10 @@ groups:
       - alert: LivestageNoLeader
         expr: |
           max by (job) (livestage_is_leader) == 0
-          or max by (job) (up{job="livestage"}) == 0
+          or (
+            max by (job) (up) == 0
+            and on (job) (up{job=~"livestage.*"} or last_over_time(livestage_is_leader[7d]))
+          )
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -214,6 +214,20 @@ def test_one_non_finite_step_between_scrapes_fires_an_alert_for_15_minutes(tmp_p
     run_promtool(tmp_path, [{"interval": "1m", "input_series": series, "promql_expr_test": queries}])
 
 
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
+def test_alert_fires_for_each_scrape_job_whose_coordinators_are_all_down(tmp_path):
+    series = [
+        {"series": f'up{{job="{job}"}}', "values": "1x5 0x60"} for job in ("alarms", "livestage-2", "router")
+    ]
+    series.append({"series": 'livestage_is_leader{job="alarms"}', "values": "1x5 stale"})
+    query = {
+        "expr": 'max by (job) (ALERTS{alertname="LivestageNoLeader",alertstate="firing"})',
+        "eval_time": "60m",
+        "exp_samples": [{"labels": f'{{job="{job}"}}', "value": 1} for job in ("alarms", "livestage-2")],
+    }
+    run_promtool(tmp_path, [{"interval": "1m", "input_series": series, "promql_expr_test": [query]}])
+
+
 def run_promtool(directory, tests, evaluation_interval="1m"):
     path, rule_files = directory / "tests.yml", [str(ROOT / "deploy" / "alerts.yml")]
     path.write_text(
