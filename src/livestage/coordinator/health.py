@@ -137,8 +137,9 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
         down = [member.name for member in members if member.state is StoreMemberState.DOWN]
         cause = f"no answer from {format_names(down)}" if down else "its members do not reach each other"
         advice = (
-            "Start the etcd members, or restore the network between them. But stop and replace a member "
-            "that was down while the others ran from old images."
+            "Start the etcd members, or restore the network between them; etcd also dials its peers through "
+            "an HTTPS_PROXY in its environment, so unset that. But stop and replace a member that was down "
+            "while the others ran from old images."
         )
         if all(member.state is StoreMemberState.DIVERGED for member in members):
             cause = "the contents of its members differ"
