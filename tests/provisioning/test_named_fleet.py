@@ -1,4 +1,4 @@
-"""A fleet with relative and absolute DNS names, on hosts that map their own name to 127.0.1.1, like Debian."""
+"""A fleet with relative and absolute DNS names, on hosts that map their own name to 127.0.1.1 (Debian)."""
 
 import contextlib
 import os
