@@ -3,6 +3,7 @@
 import safetensors.torch
 
 from livestage.compute.executor import TorchStageExecutor
+from livestage.legacy.executor import LegacyStageExecutor
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.digests import compute_secure_digest, compute_stream_digest
 from livestage.protocol.hash_seed import get_process_hash_seed
@@ -17,6 +18,11 @@ def misalign(payload):
     return memoryview(b"\0" + bytes(payload))[1:]
 
 
+def create_executor(job, stage, **options):
+    """A job without the current `compute_version` gets the executor that repeats its release's steps."""
+    return (LegacyStageExecutor if job.needs_upgrade else TorchStageExecutor)(job, stage, **options)
+
+
 class LocalPipeline:
     planned_state_bytes = 16 << 20
     """Gives small models several slices for each shard."""
@@ -26,7 +32,7 @@ class LocalPipeline:
         self.loss_mode = loss_mode
         self.job = job
         self.step = 0
-        self.executors = [TorchStageExecutor(job, stage) for stage in range(job.stage_count)]
+        self.executors = [create_executor(job, stage) for stage in range(job.stage_count)]
         self.digests = [executor.initialize() for executor in self.executors]
 
     def create_spec(self, batch, learning_rate_scale=1.0, is_skipped=False):

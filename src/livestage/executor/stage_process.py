@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 
 from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.executor_factory import create_stage_executor
 from livestage.compute.numerics import activate_profile
 from livestage.compute.state.images import ImagePool, export_memory, find_shared_memory
 from livestage.compute.state.update_trial import try_update
@@ -27,7 +28,7 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError
 from livestage.protocol.executors import TemplateRefusalError
 from livestage.protocol.job import JobManifest
-from livestage.protocol.releases import is_of_first_release, select_release
+from livestage.protocol.releases import select_release
 from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.storage.memory import retain_freed_memory
 from livestage.storage.shared_memory import SharedMemory
@@ -76,18 +77,7 @@ class _StageServer:
 
     @functools.cached_property
     def _executor(self) -> TorchStageExecutor:
-        config, number = self._manifest.config, self._manifest.revision or 0
-        executor = TorchStageExecutor(
-            config,
-            self._stage,
-            expects_pins=not self._is_replaying,
-            image_pool=self._pool,
-            revision_number=number,
-            legacy_revision=self._manifest.legacy_revision,
-            is_of_first_release=is_of_first_release(self._manifest),
-        )
-        executor.is_replaying = self._is_replaying
-        return executor
+        return create_stage_executor(self._manifest, self._stage, self._is_replaying, self._pool)
 
     def handle_request(self, envelope: Envelope) -> _Response:
         if self._refusal is not None:
@@ -146,6 +136,8 @@ class _StageServer:
                 self._load_image(request.image, envelope.descriptors)
             case "try_update":
                 return Reply(), bytes([try_update(self._executor.built.state)]), []
+            case "ping":
+                pass
             case "prepare":
                 self._executor.prepare()
             case "prepare_validation":

@@ -37,7 +37,7 @@ def find_other_interpreter(config: JobConfig) -> str | None:
 
 
 def _find_interpreter_problem(interpreter: str) -> str | None:
-    """Explain a template's exit. It is no precondition: an earlier release still runs that release's jobs."""
+    """Explain a template's exit. That of another release exits before it reads the manifest."""
     command = [interpreter, "-P", "-c", _VERSION_SCRIPT]
     try:
         result = subprocess.run(
@@ -182,7 +182,7 @@ class ExecutorTemplate:
         return fork_child(run_child)
 
     def _spawn_process(self, child_control: socket.socket) -> int:
-        arguments = map(str, (os.getpid(), _CONTROL_DESCRIPTOR, self._core_count))
+        arguments = map(str, (os.getpid(), _CONTROL_DESCRIPTOR, self._core_count, COMPUTE_VERSION))
         interpreter = find_other_interpreter(self._manifest.config)
         environment = os.environ | {HASH_SEED_VARIABLE: get_job_hash_seed(self._manifest.fingerprint)}
         if interpreter is None:

@@ -44,8 +44,8 @@ def is_blockwise_adam(optimizer: torch.optim.Optimizer) -> bool:
     )
 
 
-def is_plain_step(optimizer: torch.optim.Optimizer) -> bool:
-    """Return whether `optimizer.step()` runs only PyTorch's code, from no state, once for each parameter."""
+def runs_only_pytorch(optimizer: torch.optim.Optimizer) -> bool:
+    """Return whether `optimizer.step()` runs no hook, and no method that model code defines."""
     if not _is_pytorch_function(type(optimizer).step):  # A wrapper need not call `Optimizer.__init__`.
         return False
     base = sys.modules[torch.optim.Optimizer.__module__]
@@ -53,14 +53,15 @@ def is_plain_step(optimizer: torch.optim.Optimizer) -> bool:
         *(base._global_optimizer_pre_hooks, base._global_optimizer_post_hooks),
         *(optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks),
     )
-    methods = filter(callable, vars(optimizer).values())
+    return not any(hooks) and all(map(_is_pytorch_function, filter(callable, vars(optimizer).values())))
+
+
+def is_plain_step(optimizer: torch.optim.Optimizer) -> bool:
+    """Return whether `optimizer.step()` runs only PyTorch's code, from no state, once for each parameter."""
+    if not runs_only_pytorch(optimizer):
+        return False
     parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-    return (
-        not any(hooks)
-        and not any(optimizer.state.values())
-        and all(map(_is_pytorch_function, methods))
-        and len(set(parameters)) == len(parameters)
-    )
+    return not any(optimizer.state.values()) and len(set(parameters)) == len(parameters)
 
 
 def can_schedule_see_update(scheduler: object) -> bool:

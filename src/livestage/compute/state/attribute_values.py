@@ -123,6 +123,8 @@ def _encode_content(
         return ["timedelta", value.days, value.seconds, value.microseconds]
     if kind is bytes:
         return ["bytes", value.hex()]
+    if kind is torch.Tensor and value.is_meta:  # An optimizer's value for another stage's parameter.
+        return ["meta", str(value.dtype).removeprefix("torch."), list(value.shape)]
     if kind is torch.Tensor and value.layout is torch.strided:
         tensors.append(view_as_bytes(canonicalize_nans(value) if has_canonical_nans else value).clone())
         return ["tensor", len(tensors) - 1, str(value.dtype).removeprefix("torch."), list(value.shape)]
@@ -173,6 +175,8 @@ def decode_attribute(
             return datetime.timedelta(*fields)
         case ["bytes", digits]:
             return bytes.fromhex(digits)
+        case ["meta", dtype, shape]:
+            return torch.empty(shape, dtype=getattr(torch, dtype), device="meta")
         case ["tensor", index, dtype, shape]:
             tensor = torch.empty(shape, dtype=getattr(torch, dtype))
             view_as_bytes(tensor).copy_(tensors[index])

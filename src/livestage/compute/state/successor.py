@@ -1,22 +1,54 @@
-"""Version 0 of a job that starts from a full-state export.
+"""Selects one stage's part of a full-state export, from which a successor job starts."""
 
-It has the export's tensors and schedule position, and the hyperparameters and schedule of the new job.
-"""
+from collections.abc import Collection
 
+from livestage.compute.state.resplit import Resplit, has_moved_attributes
+from livestage.compute.state.revision_merge import BASELINE_KEY, RevisionContext
 from livestage.compute.state.stage_state import StageState
-from livestage.compute.state.values import decode_values, encode_values
-from livestage.protocol.state import StateImage, describe_state
-from livestage.storage.files import allocate_buffer
-from livestage.storage.state_layout import read_trailer
+from livestage.compute.state.upgrade import COMPUTE_VERSION_KEY, import_legacy_conversion
+from livestage.compute.state.values import decode_values
+from livestage.protocol.job import JobConfig
+from livestage.protocol.state import StateImage
+from livestage.storage.snapshots import SnapshotReader
 
 
-def create_successor_image(state: StageState, image: StateImage) -> StateImage:
-    """For a job without `compute_version`. `state` is newly built, and must load an image afterwards."""
-    trailer = read_trailer(image.data)
-    values = state.reconfigure_values(decode_values(trailer.values))
-    if (text := encode_values(values)) == trailer.values:
-        return image
-    offset, encoded = trailer.layout.trailer_offset, trailer.layout.encode_trailer(text)
-    data = allocate_buffer(offset + len(encoded))
-    data[:offset], data[offset:] = image.data[:offset], encoded
-    return StateImage(describe_state(data), data)
+def list_other_layers(config: JobConfig, stage: int) -> set[str]:
+    """Return the `stage_layers` that only other stages have."""
+    layers = config.stage_layers or ()
+    return {name for other in layers for name in other if name not in layers[stage]}
+
+
+def has_same_tensors(
+    state: StageState, reader: SnapshotReader, stage: int, new_names: Collection[str] = ()
+) -> bool:
+    """The export may lack `new_names`."""
+    stored = reader.list_module_tensors(stage)
+    names = (name for entry in state.module_state.entries for name in (entry.name, *entry.aliases))
+    return stored == [name for name in names if name in stored or name not in new_names]
+
+
+def read_successor_image(
+    state: StageState, config: JobConfig, context: RevisionContext, reader: SnapshotReader
+) -> StateImage:
+    """Return the argument of `StageState.initialize_successor`."""
+    stage, values = context.stage, decode_values(reader.get_trailer(0).values)
+    other_layers = list_other_layers(config, stage)
+    all_names = {name for index in range(reader.stage_count) for name in reader.list_module_tensors(index)}
+    # `move_attributes_to_buffers` fills these.
+    new_names = (
+        set()
+        if COMPUTE_VERSION_KEY in values
+        else {entry.name for entry in state.module_state.buffers} - all_names
+    )
+    if (
+        reader.stage_count == config.stage_count
+        and has_same_tensors(state, reader, stage, new_names)
+        and not has_moved_attributes(state, reader, stage, other_layers)
+    ):
+        return reader.read_image(stage)
+    if BASELINE_KEY in values:
+        return Resplit(state, reader, other_layers).create_image()
+    image: StateImage = context.run_other_build(
+        import_legacy_conversion().read_resplit_image, context, reader, other_layers
+    )
+    return image

@@ -17,7 +17,7 @@ def try_update(state: StageState) -> bool:
     The step has no passes and may fail for that reason, so only the lack of a key is refused.
     """
     optimizer = state.optimizer
-    if optimizer.optimizer is None or get_user_package(type(optimizer.optimizer)) is None:
+    if get_user_package(type(optimizer.optimizer)) is None:
         return False  # `StageOptimizer.list_missing_entries` covers PyTorch's classes.
     stored_keys = _list_state_keys(state)
     # A parameter without state may never get a gradient.
@@ -43,7 +43,7 @@ def _find_missing_key(state: StageState, parameters: set[object]) -> str | None:
         parameter.grad = torch.ones_like(parameter) if has_gradient else None
     with contextlib.suppress(Exception), suppress_output():
         try:
-            optimizer.step_with_scaled_update(1.0)
+            state.update_rule.run_step(1.0)
         except KeyError as error:
             return str(error.args[0])
     return None
@@ -56,7 +56,7 @@ def _list_states(state: StageState) -> list[tuple[object, dict[object, object]]]
         for item in state.attributes.graph.objects.values()
         if isinstance(item, torch.optim.Optimizer)
         for owner, values in getattr(item, "state", {}).items()
-        if isinstance(values, dict)
+        if isinstance(values, dict) and not getattr(owner, "is_meta", False)
     ]
 
 

@@ -7,7 +7,7 @@ An infinite `squared_norm` marks a step that must be skipped. Otherwise a piece'
 import functools
 import math
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -18,14 +18,18 @@ from torch import nn
 from livestage.compute.numerics import compute_squared_norm
 from livestage.compute.state.adam import Gradients
 from livestage.compute.state.attributes import StoredAttributes
+from livestage.compute.state.stage_state import StageState
 from livestage.compute.step.flat_gradient import Segment
 from livestage.compute.step.gradient_codec import EncodedGradient, GradientCodec
-from livestage.compute.step.passes import BuiltStage, Phase, derive_seed
+from livestage.compute.step.gradients import StageGradients
+from livestage.compute.step.passes import Phase, derive_seed
 from livestage.compute.step.shard_limits import create_shard_dependence_error
 from livestage.compute.step.shard_state import (
     ShardState,
+    add_discarded_values,
     decode_shard_state,
     encode_shard_state,
+    list_discarded_values,
     select_shard_state,
 )
 from livestage.compute.step.zero_masks import (
@@ -38,6 +42,7 @@ from livestage.compute.step.zero_masks import (
 )
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import CorruptDataError, check_invariant
+from livestage.protocol.job import JobConfig
 from livestage.protocol.records import REDUCTION_SIZE, Reduction, StepSpec
 from livestage.protocol.schedule import get_shard_microbatches
 from livestage.storage.state_layout import TensorEntry
@@ -64,6 +69,19 @@ class _MaskedHeader(_Header):
     """By the segment's index in the slice."""
 
 
+class _Stage(Protocol):
+    """A `BuiltStage`, also that of an earlier `compute_version`."""
+
+    @property
+    def config(self) -> JobConfig: ...
+    @property
+    def index(self) -> int: ...
+    @property
+    def state(self) -> StageState: ...
+    @property
+    def gradients(self) -> StageGradients: ...
+
+
 class _Payload(NamedTuple):
     reduction: Reduction
     header: _Header
@@ -72,7 +90,7 @@ class _Payload(NamedTuple):
 
 
 class GradientSlices:
-    def __init__(self, stage: BuiltStage, spec: StepSpec, custom_buffers: Sequence[TensorEntry]) -> None:
+    def __init__(self, stage: _Stage, spec: StepSpec, custom_buffers: Sequence[TensorEntry]) -> None:
         self._stage = stage
         self._custom_buffer_names = {entry.name for entry in custom_buffers}
         self._spec = spec
@@ -84,7 +102,7 @@ class GradientSlices:
         self._sum_headers: dict[int, _Header] = {}
         self._summed_segments: set[Segment] = set()
         self._gradients: dict[nn.Parameter, EncodedGradient] = {}
-        self._shard_state: tuple[dict[TensorEntry, torch.Tensor], StoredAttributes] | None = None
+        self._shard_state: tuple[dict[TensorEntry, torch.Tensor], StoredAttributes, bytes] | None = None
 
     def compute_piece(self, shard: int, slice_index: int, loss: float) -> Buffer:
         """Complete and encode the parameters' gradients in one slice."""
@@ -98,10 +116,17 @@ class GradientSlices:
         if slice_index == 0 and state.has_overflowed_buffer():
             reduction = Reduction(loss, math.inf)
         elif slice_index == 0:
+            if state.contract is not None:
+                state.contract.reset_scratch_attributes()
             reduction, attributes = Reduction(loss), state.attributes.capture(has_canonical_nans=True)
             header.attribute_digests = state.attributes.compute_input_digests(state.stored_attributes)
             names = self._custom_buffer_names
-            if shard == 0 or (names and any(entry.name in names for entry in state.find_changed_buffers())):
+            has_discarded = state.contract is not None and list_discarded_values(attributes.values)
+            if (
+                shard == 0
+                or has_discarded
+                or (names and any(entry.name in names for entry in state.find_changed_buffers()))
+            ):
                 header.state = encode_shard_state(state, attributes)
         values = {}
         for segment in segments:
@@ -128,6 +153,8 @@ class GradientSlices:
         if header.state is not None:
             others = [piece.header.state for piece in pieces[1:] if piece.header.state is not None]
             header.state = select_shard_state(header.state, others, self._custom_buffer_names)
+            if others and self._stage.state.contract is not None:
+                header.state = add_discarded_values(header.state, others)
         header.divergent_attribute = self._find_divergent_attribute(pieces)
         masks = {
             segment: intersect_masks(

@@ -1,10 +1,14 @@
 """The buffers and attributes that a shard's passes leave. Every holder adopts those of one shard."""
 
 from collections.abc import Sequence, Set
+from typing import Any
 
 import numpy as np
 import torch
 from msgspec import Struct
+from msgspec.structs import replace
+from torch import nn
+from torch.nn.modules.batchnorm import _NormBase
 
 from livestage.compute.state.attribute_values import decode_attribute
 from livestage.compute.state.attributes import StoredAttributes
@@ -14,20 +18,31 @@ from livestage.compute.tensors import read_tensor_bytes, view_as_bytes
 from livestage.protocol.errors import CorruptDataError
 from livestage.storage.state_layout import TensorEntry
 
+_SCHEDULE_KEY = "schedule"
+
 
 class ShardState(Struct, frozen=True, array_like=True):
     buffers: dict[str, bytes]
     """Only those that differ from the parent version's."""
     attribute_values: str
+    """Also has `ScheduleExchange.selected`, unless that is empty."""
     attribute_tensors: list[bytes | None]
     """`None` stands for the parent version's tensor at that index, such as a wrapped optimizer's moments."""
 
 
+def list_custom_buffers(module: nn.Module, state: StageState) -> list[TensorEntry]:
+    """Omit the running statistics of PyTorch's normalization layers, which are averages."""
+    layers = (layer for layer in module.modules() if isinstance(layer, _NormBase))
+    excluded_ids = {id(buffer) for layer in layers for buffer in layer.buffers(recurse=False)}
+    return [entry for entry, item in state.module_state.buffers.items() if id(item) not in excluded_ids]
+
+
 def encode_shard_state(state: StageState, attributes: StoredAttributes) -> ShardState:
-    parent = state.stored_attributes.tensors
+    values: dict[str, Any] = {ATTRIBUTES_KEY: attributes.values}
+    parent, schedule = state.stored_attributes.tensors, state.get_selected_schedule().decode()
     return ShardState(
         {entry.name: bytes(read_tensor_bytes(item)) for entry, item in state.find_changed_buffers().items()},
-        encode_values({ATTRIBUTES_KEY: attributes.values}),
+        encode_values(values | ({_SCHEDULE_KEY: schedule} if schedule else {})),
         [
             None
             if index < len(parent) and torch.equal(tensor, parent[index])
@@ -53,10 +68,25 @@ def select_shard_state(first: ShardState, others: Sequence[ShardState], names: S
     return ShardState(buffers, selected.attribute_values, selected.attribute_tensors)
 
 
+def list_discarded_values(values: Sequence[Any]) -> list[Any]:
+    return [item for item in values if item[2] == ["discarded"]]
+
+
+def add_discarded_values(selected: ShardState, others: Sequence[ShardState]) -> ShardState:
+    """A later step must not read an attribute that any shard has written and discarded."""
+    document = decode_values(selected.attribute_values)
+    values = document[ATTRIBUTES_KEY]
+    for other in others:
+        keys = {(path, name) for path, name, _ in values}
+        discarded = list_discarded_values(decode_values(other.attribute_values)[ATTRIBUTES_KEY])
+        values += [item for item in discarded if tuple(item[:2]) not in keys]
+    return replace(selected, attribute_values=encode_values(document))
+
+
 def decode_shard_state(
     state: StageState, encoded: ShardState
-) -> tuple[dict[TensorEntry, torch.Tensor], StoredAttributes]:
-    """Return the changed buffers and all attributes, or raise `CorruptDataError`."""
+) -> tuple[dict[TensorEntry, torch.Tensor], StoredAttributes, bytes]:
+    """Return the changed buffers, all attributes and the schedule, or raise `CorruptDataError`."""
     known_buffers = {entry.name: (entry, value) for entry, value in state.module_state.get_buffers().items()}
     graph, buffers = state.attributes.graph, {}
     try:
@@ -70,7 +100,8 @@ def decode_shard_state(
             else torch.from_numpy(np.frombuffer(data, np.uint8).copy())
             for index, data in enumerate(encoded.attribute_tensors)
         ]
-        values = decode_values(encoded.attribute_values)[ATTRIBUTES_KEY]
+        document = decode_values(encoded.attribute_values)
+        values, schedule = document[ATTRIBUTES_KEY], document.get(_SCHEDULE_KEY, "").encode()
         for path, _, data in values:
             if path not in graph.nodes:
                 raise KeyError(path)
@@ -79,4 +110,4 @@ def decode_shard_state(
         raise CorruptDataError(
             f"the buffers or attributes of a gradient sum are malformed: {error!r}"
         ) from error
-    return buffers, StoredAttributes(values, tensors)
+    return buffers, StoredAttributes(values, tensors), schedule

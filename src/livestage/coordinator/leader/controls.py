@@ -2,7 +2,8 @@
 
 Views list at most `PIPELINE_DEPTH` steps after the head. A pause or a learning-rate change takes effect
 at the first step that no view of any term can have listed, so it invalidates no work. Only a skip,
-and a learning-rate change during a pending rollback, change a listed step. They increment the generation.
+and a learning-rate change during a halt or a pending rollback, change a listed step.
+They increment the generation.
 """
 
 from collections.abc import Callable, Sequence
@@ -27,7 +28,7 @@ from livestage.protocol.revocations import (
 )
 from livestage.protocol.schedule import plan_step
 from livestage.protocol.snapshots import find_discarding_rollback
-from livestage.protocol.status import SKIPPABLE_HALT_REASONS, Halt
+from livestage.protocol.status import SKIPPABLE_HALT_REASONS, Halt, HaltReason
 from livestage.protocol.text import format_names
 from livestage.storage import log_format
 
@@ -150,6 +151,8 @@ class Controls:
         def add_effect(draft: Draft) -> int:
             if kind is ControlKind.SKIP_STEP:
                 return self._add_skip(draft, int(command.targets[0]), find_halt(), bool(list_slow_stages()))
+            if kind is ControlKind.SCALE_LEARNING_RATE:
+                return self._add_scale(draft, command.value, find_halt())
             return self._add_future_control(draft, kind, command.value)
 
         self._commands.append(
@@ -194,6 +197,21 @@ class Controls:
         draft.on_applied.append(lambda: self._commands.remove(command))
         command(draft)
         return True
+
+    def _add_scale(self, draft: Draft, scale: float | None, halt: Halt | None) -> int:
+        """A scale can be the cause of a halt, so it also applies to the halted step."""
+        if scale != 1 and self._context.manifest.has_custom_update:
+            raise InvalidInputError(
+                "learning-rate scales only a torch.optim class without hooks, since it would also scale a "
+                "weight constraint; change the rate with `livestage update`"
+            )
+        state = self._state
+        if halt is None or halt.reason is not HaltReason.MODEL_ERROR or state.get_pending_rollback():
+            return self._add_future_control(draft, ControlKind.SCALE_LEARNING_RATE, scale)
+        control = ControlRecord(ControlKind.SCALE_LEARNING_RATE, state.head + 1, scale)
+        self._add_control(draft, control, state.settings.pause_step)
+        self._add_generation(draft)
+        return control.step
 
     def _add_future_control(self, draft: Draft, kind: ControlKind, scale: float | None) -> int:
         state, pause_step = self._state, self._state.settings.pause_step

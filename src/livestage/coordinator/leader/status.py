@@ -86,8 +86,7 @@ def collect_facts(
         pending_rollback_version=pending.target.version if (pending := state.get_active_rollback()) else None,
         retrain_batch_count=sum(map(len, state.list_retrained_ranges())),
         last_rollback_id=state.settings.rollback.attempt_id if state.settings.rollback else 0,
-        has_compute_fixes=context.job.has_compute_fixes,
-        compute_upgrade_error=leader.compute_upgrade.get_error(),
+        needs_upgrade=context.job.needs_upgrade,
         revision_step=state.settings.revision_step,
         is_earlier_revision_needed=any(
             (worker.report.base_version if worker.report else 0) < state.settings.revision_step - 1
@@ -122,7 +121,7 @@ def _create_stage_status(leader: Leader, index: int) -> StageStatus:
         learners=tuple(worker.member.name for worker in stage.learners if worker.is_live),
         offline=tuple(w.member.name for w in stage.holders + stage.learners if not w.is_live),
         shards=tuple(tuple(filter(holders.__contains__, names)) for names in assignment.list_shard_holders()),
-        needs_two_hosts=stage.needs_two_hosts,
+        needs_two_hosts=leader.fleet.has_hosts_for_quorums,
     )
 
 
