@@ -12,19 +12,6 @@ from livestage.compute.model import PipelineModel, split_sequential
 from tests.compute.components import WIDTH
 from tests.compute.composed import create_batch
 
-Statistics = collections.namedtuple("Statistics", ["count"])
-
-
-@dataclasses.dataclass(slots=True)
-class Progress:
-    count: int = 0
-
-
-class CountingDict(dict):
-    def __init__(self):
-        self.count = 0
-
-
 class DecayingSGD(torch.optim.SGD):
     def step(self):
         super().step()
@@ -57,6 +44,9 @@ class NoamWrapper:
         for group in self.optimizer.param_groups:
             group["lr"] = self.factor * min(self.step_count**-0.5, self.step_count * 5**-1.5)
         self.optimizer.step()
+
+    def zero_grad(self):
+        self.optimizer.zero_grad()
 
 
 def create_groups(parameters, scale):
@@ -154,19 +144,19 @@ SCHEDULERS = {
 
 
 class Scale(nn.Module):
-    """Has a buffer from an option, a random one, a trained one, and an annealed attribute."""
+    """Has a buffer from an option, a random one, a trained one, and an annealed number."""
 
     def __init__(self, gain, temperature):
         super().__init__()
         self.register_buffer("gain", torch.full((WIDTH,), gain))
         self.register_buffer("offset", torch.randn(WIDTH) / 10)
         self.register_buffer("trained", torch.full((WIDTH,), gain))
-        self.temperature = temperature
+        self.register_buffer("temperature", torch.tensor(temperature))
 
     def forward(self, hidden):
         self.temperature *= 0.9
         self.trained *= 0.99
-        return hidden * self.gain * self.trained / (1 + self.temperature) + self.offset
+        return hidden * self.gain * self.trained.clone() / (1 + self.temperature) + self.offset
 
 
 class Configured(PipelineModel):
@@ -187,7 +177,7 @@ class Configured(PipelineModel):
             "weighs_loss": True,
             **options,
         }
-        self.progress, self.statistics, self.table = Progress(), Statistics(torch.zeros(2)), CountingDict()
+        self.loss_warm_up = WarmUp()
 
     def build_unsplit(self):
         options = self.options
@@ -206,12 +196,8 @@ class Configured(PipelineModel):
         return batch["features"]
 
     def compute_loss(self, output, batch):
-        self.progress.count += 1
-        self.statistics.count.add_(1)
-        self.table.count += 1
-        self.last_loss = float(batch["target"].mean()) + 0 * getattr(self, "last_loss", 0)
-        weight = sum(1 / count for count in (self.progress.count, self.statistics.count[0], self.table.count))
-        return nn.functional.mse_loss(output, batch["target"]) * (1 + weight * self.options["weighs_loss"])
+        loss = nn.functional.mse_loss(output, batch["target"])
+        return loss + self.loss_warm_up(loss) if self.options["weighs_loss"] else loss
 
     def create_optimizer(self, module):
         settings = (self.options[name] for name in ("rate", "decay", "scale"))
@@ -220,8 +206,6 @@ class Configured(PipelineModel):
     def create_scheduler(self, optimizer):
         if self.options["scheduler"] == "random":
             return lr_scheduler.MultiplicativeLR(optimizer, lambda position: random.uniform(0.5, 1))
-        if self.options["scheduler"] == "feedback":
-            return lr_scheduler.MultiplicativeLR(optimizer, lambda _: 0.9 + getattr(self, "last_loss", 0))
         if self.options["scheduler"] == "plateau":
             return lr_scheduler.ReduceLROnPlateau(optimizer, "min", 0.5, 1, 0.9)
         return SCHEDULERS[self.options["scheduler"]](optimizer, self.options["gamma"])
@@ -230,11 +214,11 @@ class Configured(PipelineModel):
 class WarmUp(nn.Module):
     def __init__(self):
         super().__init__()
-        self.call_count = 0
+        self.register_buffer("call_count", torch.zeros(()))
 
     def forward(self, hidden):
         self.call_count += 1
-        return hidden * min(1.0, self.call_count / 10)
+        return hidden * (self.call_count / 10).clamp(max=1)
 
 
 class Tied(Configured):

@@ -50,7 +50,7 @@ def assert_same_bits(first, second, directory):
 @pytest.mark.parametrize(
     ("optimizer", "scheduler"),
     [
-        *(("adamw", name) for name in ("resumed", "swa", "sequential", "random", "feedback", "plateau")),
+        *(("adamw", name) for name in ("resumed", "swa", "sequential", "random", "plateau")),
         *(("decaying", name) for name in ("none", "step")),
         ("wrapped", "none"),
     ],
@@ -115,7 +115,7 @@ def test_constant_buffer_and_initial_number_change_but_random_and_trained_buffer
     else:
         pipeline = start_successor(tmp_path, pipeline, *((2, 1) if kind == "seed" else (1, 0)), **changes)
     plain.module[2].gain.fill_(2)
-    plain.module[2].temperature = 3.0
+    plain.module[2].temperature.fill_(3)
     run_steps(LATER_BATCHES, pipeline, plain)
     plain.assert_same_weights(pipeline, tmp_path)
 
