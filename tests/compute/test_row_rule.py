@@ -1,0 +1,254 @@
+"""The contract's rule 'rows' finds code that can combine rows, and keeps the microbatches of ordinary code."""
+
+import random
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+from torch.nn import functional
+
+from livestage.compute.manifest import build_manifest
+from livestage.compute.model import PipelineModel, split_sequential
+from livestage.protocol.errors import InvalidInputError
+from tests.compute.composed import assert_equals_unsplit, create_job, start_pipeline
+
+WIDTH, EXAMPLE_LENGTH, ROW_COUNT = 8, 6, 16
+LINE = r"\(test_row_rule\.py:\d+\)"
+GLOBAL_GENERATOR = np.random.default_rng(0)
+
+
+def create_batch(length=EXAMPLE_LENGTH, is_masked=False):
+    generator = np.random.default_rng(length)
+    mask = np.arange(length) < (1 + np.arange(ROW_COUNT)[:, None] // 3 if is_masked else np.full((ROW_COUNT, 1), length))
+    return {"values": generator.standard_normal((ROW_COUNT, length, WIDTH), np.float32), "mask": mask}
+
+
+def attend_by_heads(layer, values):
+    rows, length, _ = values.shape
+    heads = values.view(rows, length, 2, -1).transpose(1, 2).reshape(rows * 2, length, -1)
+    scores = (heads @ heads.transpose(1, 2)).masked_fill(torch.ones(length, length).triu(1).bool(), -1e9)
+    return (scores.softmax(-1) @ heads).view(rows, 2, length, -1).transpose(1, 2).flatten(2)
+
+
+def encode_causally(layer, values):
+    mask = nn.Transformer.generate_square_subsequent_mask(values.shape[1])
+    return layer.encoder(values.transpose(0, 1), mask).transpose(0, 1)
+
+
+def run_steps(layer, values):
+    state, outputs = values.new_zeros(len(values), WIDTH), []
+    for item in values.unbind(1):
+        outputs.append(state := layer.cell(item, state))
+    return torch.stack(outputs).transpose(0, 1)
+
+
+def log_statistics(layer, values):
+    layer.statistics = f"{values.mean():.2f}", values.detach().std(0)
+    return values
+
+
+def zero_outliers(layer, values):
+    values = values.clone()
+    values[values > 2] = 0
+    return values
+
+
+INDEPENDENT_FUNCTIONS = {
+    "heads": attend_by_heads,
+    "time_major": encode_causally,
+    "loop": run_steps,
+    "log": log_statistics,
+    "masked_assignment": zero_outliers,
+    "recurrent": lambda layer, values: layer.lstm(values.transpose(0, 1))[0].transpose(0, 1),
+    "convolution": lambda layer, values: layer.convolution(values.mT).mT,
+    "instance_norm": lambda layer, values: (values - values.mean(1, True)) / values.std(1, keepdim=True),
+    "last_token": lambda layer, values: values + values[torch.arange(len(values)), -1][:, None],
+    "gather": lambda layer, values: values.gather(1, values.argsort(1)) + values.topk(1).values,
+    "attention": lambda layer, values: functional.scaled_dot_product_attention(values, values, values),
+    "einsum": lambda layer, values: torch.einsum("btc,bsc,bsd->btd", values, values, values) / 50,
+    "spectrum": lambda layer, values: torch.fft.irfft(torch.fft.rfft(values, dim=1), values.shape[1], 1),
+    "distribution": lambda layer, values: torch.distributions.Normal(values, 2.0).log_prob(values / 2),
+    "padding": lambda layer, values: functional.pad(values, (0, 0, 1, 0))[:, :-1].cumsum(1).roll(1, 1),
+    "classes": lambda layer, values: values * functional.one_hot(values.argmax(2), WIDTH),
+    "flattened": lambda layer, values: torch.cat([values.flatten(0, 1)] * 2, 1)[:, :WIDTH].view_as(values),
+}
+COMBINING_FUNCTIONS = {
+    "mean": lambda layer, values: values - values.mean(0),
+    "total": lambda layer, values: values / values.abs().max(),
+    "projected": lambda layer, values: values + layer.linear(values.flatten(0, 1).mean(0)),
+    "softmax": lambda layer, values: values.transpose(0, 1).softmax(1).transpose(0, 1),
+    "first_row": lambda layer, values: values - values[:1],
+    "roll": lambda layer, values: values + values.roll(1, 0),
+    "covariance": lambda layer, values: values @ (values[:, 0].T @ values[:, 0]) / 50,
+    "similarity": lambda layer, values: ((values[:, 0] @ values[:, 0].T).softmax(1) @ values[:, 0])[:, None],
+    "sorted": lambda layer, values: values[values[:, 0, 0].argsort()],
+    "attention_over_rows": lambda layer, values: layer.encoder(values),
+}
+READING_FUNCTIONS = {
+    "item": lambda layer, values: values * values[0, 0, 0].item(),
+    "branch": lambda layer, values: values * 2 if (values > 0).any() else values,
+    "numpy": lambda layer, values: values * float(np.asarray(values.detach()).max()),
+    "random": lambda layer, values: values * random.uniform(1, 1),
+    "numpy_random": lambda layer, values: values * np.random.uniform(1, 1),
+    "unseeded": lambda layer, values: values * np.random.default_rng().uniform(1, 1),
+}
+
+
+def draw_globally(layer, values):
+    return values * GLOBAL_GENERATOR.uniform(1, 1)
+
+
+FUNCTIONS = INDEPENDENT_FUNCTIONS | COMBINING_FUNCTIONS | READING_FUNCTIONS | {"global": draw_globally}
+
+
+class FunctionLayer(nn.Module):
+    def __init__(self, name, min_length):
+        super().__init__()
+        self.name, self.min_length, self.linear = name, min_length, nn.Linear(WIDTH, WIDTH)
+        layer = nn.TransformerEncoderLayer(WIDTH, 2, 16, dropout=0.0)
+        self.encoder = nn.TransformerEncoder(layer, 1, enable_nested_tensor=False)
+        self.cell, self.lstm = nn.GRUCell(WIDTH, WIDTH), nn.LSTM(WIDTH, WIDTH)
+        self.convolution = nn.Sequential(
+            nn.Conv1d(WIDTH, WIDTH, 3, padding=1), nn.GroupNorm(2, WIDTH), nn.InstanceNorm1d(WIDTH)
+        )
+
+    def forward(self, values):
+        hidden = self.linear(values)
+        return hidden + FUNCTIONS[self.name](self, hidden) if values.shape[1] >= self.min_length else hidden
+
+
+class FunctionModel(PipelineModel):
+    """The function runs in the middle stage, for sequences of at least `min_length`."""
+
+    source_modules = (__name__,)
+    variable_dimensions = {"values": [1], "mask": [1]}  # noqa: RUF012
+
+    def __init__(self, name="log", min_length=0):
+        self.name, self.min_length = name, min_length
+
+    def build_unsplit(self):
+        return nn.Sequential(nn.Linear(WIDTH, WIDTH), FunctionLayer(self.name, self.min_length), nn.Linear(WIDTH, 1))
+
+    def build_stage(self, stage, stage_count):
+        return split_sequential(self.build_unsplit(), stage, stage_count)
+
+    def create_example_batch(self):
+        return create_batch()
+
+    def get_inputs(self, batch):
+        return batch["values"]
+
+    def compute_loss(self, output, batch):
+        return (output[..., 0] - batch["values"].sum(2))[batch["mask"]].square().mean()
+
+    def create_optimizer(self, module):
+        return torch.optim.SGD(module.parameters(), lr=0.003)
+
+
+@pytest.mark.parametrize("name", INDEPENDENT_FUNCTIONS)
+def test_independent_rows_keep_the_microbatches_also_if_other_sizes_equal_their_count(tmp_path, name):
+    pipeline = start_pipeline(create_job(FunctionModel, name=name))
+    assert pipeline.job.microbatch_count == 4
+    assert_equals_unsplit(pipeline, [create_batch(length) for length in (4, 7, 8)], tmp_path)
+
+
+@pytest.mark.parametrize("name", [name for name in FUNCTIONS if name not in INDEPENDENT_FUNCTIONS])
+def test_model_gets_one_microbatch_with_the_line(name):
+    manifest = build_manifest(create_job(FunctionModel, name=name))
+    assert manifest.microbatch_count == 1
+    assert "test_row_rule.py:" in manifest.single_microbatch_reason
+
+
+@pytest.mark.parametrize("name", [name for name in FUNCTIONS if name not in INDEPENDENT_FUNCTIONS])
+def test_branch_on_a_new_shape_halts(name):
+    pipeline = start_pipeline(create_job(FunctionModel, name=name, min_length=9))
+    pipeline.run_step(create_batch(5))
+    with pytest.raises(InvalidInputError, match=f"rule 'rows': .*{LINE}.*microbatch_count = 1"):
+        pipeline.run_step(create_batch(9))
+
+
+def test_audit_of_a_new_shape_changes_no_bit():
+    job = replace(create_job(FunctionModel, name="heads"), matmul_precision="int8")
+    auditing, replaying = start_pipeline(job), start_pipeline(job)
+    for executor in replaying.executors:
+        executor.is_replaying = True
+    for length in (5, 9, 5):
+        assert auditing.run_step(create_batch(length)) == replaying.run_step(create_batch(length))
+        assert auditing.results == replaying.results
+    assert [len(item.executors[1].built.state.contract.audited_shapes) for item in (auditing, replaying)] == [2, 0]
+
+
+class WeightedModel(FunctionModel):
+    def __init__(self, counts_rows, edits_batch):
+        super().__init__()
+        self.counts_rows, self.edits_batch = counts_rows, edits_batch
+
+    def get_inputs(self, batch):
+        return batch["values"].clamp_(-2, 2) if self.edits_batch else batch["values"]
+
+    def compute_loss_weight(self, batch):
+        return len(batch["mask"]) if self.counts_rows else batch["mask"].sum()
+
+
+@pytest.mark.parametrize("edits_batch", [False, True])
+@pytest.mark.parametrize(("stage_count", "shard_count"), [(1, 1), (3, 1), (3, 2)])
+def test_loss_weight_is_verified_on_each_batch(tmp_path, stage_count, shard_count, edits_batch):
+    def start_weighted_pipeline(counts_rows):
+        job = create_job(WeightedModel, stage_count, counts_rows=counts_rows, edits_batch=edits_batch)
+        return start_pipeline(replace(job, data_parallel_size=shard_count))
+
+    assert_equals_unsplit(start_weighted_pipeline(False), [create_batch(is_masked=True)], tmp_path)
+    pipeline = start_weighted_pipeline(True)
+    pipeline.run_step(create_batch())
+    with pytest.raises(InvalidInputError, match=r"compute_loss_weight gives a microbatch the share 0\.5000"):
+        pipeline.run_step(create_batch(is_masked=True))
+
+
+class NoisyLoss(WeightedModel):
+    def compute_loss(self, output, batch):
+        return super().compute_loss(output * torch.rand_like(output), batch)
+
+
+class MeanLayer(nn.Module):
+    def forward(self, values):
+        return values.square().mean() + values.abs().mean()
+
+
+class InnerLoss(WeightedModel):
+    def build_unsplit(self):
+        return super().build_unsplit().append(MeanLayer())
+
+    def compute_loss(self, output, batch):
+        return output
+
+
+@pytest.mark.parametrize("model", [NoisyLoss, InnerLoss])
+def test_random_loss_and_loss_in_the_module_work_with_shards(model):
+    job = create_job(model, counts_rows=True, edits_batch=False)
+    assert start_pipeline(replace(job, data_parallel_size=2)).run_step(create_batch()).is_finite
+
+
+class ScaledSeries(FunctionModel):
+    """The scaler gives a series without observed values the mean scale of the batch."""
+
+    class Layer(nn.Linear):
+        def __init__(self, has_mask):
+            from transformers import InformerConfig
+            from transformers.models.informer.modeling_informer import InformerMeanScaler
+
+            super().__init__(WIDTH, WIDTH)
+            self.scaler, self.has_mask = InformerMeanScaler(InformerConfig(prediction_length=1)), has_mask
+
+        def forward(self, values):
+            mask = (values > -9).float() if self.has_mask else torch.ones_like(values)
+            return super().forward(self.scaler(values, mask)[0])
+
+    def build_unsplit(self):
+        return super().build_unsplit().insert(0, self.Layer(self.min_length > 0))
+
+
+@pytest.mark.parametrize(("has_mask", "expected_count"), [(True, 1), (False, 4)])
+def test_mean_scaler_of_transformers_combines_rows_only_with_a_mask(has_mask, expected_count):
+    assert build_manifest(create_job(ScaledSeries, min_length=int(has_mask))).microbatch_count == expected_count
