@@ -1,6 +1,5 @@
 """Layers, losses and optimizers that tests compose. Every layer keeps the shape [rows, LENGTH, WIDTH]."""
 
-import collections
 import functools
 import random
 import types
@@ -13,6 +12,8 @@ from torch import nn
 from torch.nn import functional
 from torch.optim import lr_scheduler
 
+from livestage.compute.model import map_gradient
+
 LENGTH, WIDTH = 3, 6
 LAYERS = {}
 """With any microbatch count, these equal the unsplit model."""
@@ -22,6 +23,7 @@ RANDOM_LAYERS = {}
 """These draw from the default generators, so only their replay can be compared."""
 GLOBAL_GENERATOR = np.random.default_rng()
 GLOBAL_MASKS = {}
+CACHE_NAMES = ("GLOBAL_MASKS", "cached_length", "cached_device", "rotation", "offsets")
 
 
 def register_in(registry):
@@ -143,8 +145,7 @@ class InjectingHook(Dense):
     def forward(self, values):
         hidden = super().forward(values)
         penalty = hidden.detach() / hidden.numel()
-        hidden.register_hook(lambda gradient: gradient + penalty)
-        return hidden
+        return map_gradient(hidden, lambda gradient: gradient + penalty)
 
 
 @register_in(LAYERS)
@@ -174,9 +175,7 @@ class InPlaceHook(Dense):
     """The addition gives the hook the tensor that the linear layer has already received."""
 
     def forward(self, values):
-        skip = values * 1
-        skip.register_hook(lambda gradient: gradient.mul_(0.5))
-        return skip + self.linear(values)
+        return map_gradient(values, lambda gradient: gradient.mul_(0.5)) + self.linear(values)
 
 
 @register_in(LAYERS)
@@ -186,8 +185,9 @@ class FixedPoint(Dense):
     def forward(self, values):
         hidden, point = self.linear(values).tanh(), values.detach().requires_grad_()
         image = self.linear(point).tanh()
-        hidden.register_hook(
-            lambda gradient: gradient + torch.autograd.grad(image, point, gradient, retain_graph=True)[0]
+        hidden = map_gradient(
+            hidden,
+            lambda gradient: gradient + torch.autograd.grad(image, point, gradient, retain_graph=True)[0],
         )
         return hidden + values
 
@@ -224,52 +224,29 @@ class RenormalizedEmbedding(nn.Embedding):
 
 @register_in(LAYERS)
 class Counter(Dense):
-    call_count = 0
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("call_count", torch.tensor(0))
 
     def forward(self, values):
-        self.call_count += 1
-        self.linear.requires_grad_(self.call_count % 3 != 0)
-        return super().forward(values) * min(1, self.call_count / 4)
+        self.call_count += self.training
+        self.linear.requires_grad_(bool(self.call_count % 3))
+        return super().forward(values) * (self.call_count / 4).clamp(max=1)
 
 
 @register_in(LAYERS)
 class RunningStatistics(Dense):
     def __init__(self):
         super().__init__()
-        self.statistics = types.SimpleNamespace(means=collections.deque(maxlen=2), total=torch.zeros(WIDTH))
-        self.previous = None
+        self.register_buffer("total", torch.zeros(WIDTH))
+        self.register_buffer("previous_mean", torch.zeros(()))
 
     def forward(self, values):
-        self.statistics.means.append(values.mean().item())
-        self.statistics.total += 0.1 * values.detach().mean((0, 1))
-        shift = 0 if self.previous is None else self.previous.detach().mean()
-        self.previous = values
-        return super().forward(values - shift + 0.1 * sum(self.statistics.means) - self.statistics.total)
-
-
-@register_in(LAYERS)
-class ClosureCounter(Dense):
-    def __init__(self):
-        super().__init__()
-        call_count = 0
-
-        def scale_output(module, inputs, output):
-            nonlocal call_count
-            call_count += 1
-            return output / call_count
-
-        self.linear.register_forward_hook(scale_output)
-
-
-@register_in(LAYERS)
-class OwnGenerators(Dense):
-    def __init__(self):
-        super().__init__()
-        self.generators = (random.Random(1), np.random.default_rng(2), torch.Generator().manual_seed(3))
-
-    def forward(self, values):
-        scale = 0.1 * (self.generators[0].random() + self.generators[1].random())
-        return super().forward(values + scale * torch.rand(values.shape, generator=self.generators[2]))
+        shift = self.previous_mean
+        if self.training:
+            self.total += 0.1 * values.detach().mean((0, 1))
+            self.previous_mean = values.detach().mean()
+        return super().forward(values - shift - self.total)
 
 
 @register_in(LAYERS)
@@ -283,11 +260,11 @@ class Caches(Dense):
 
     def forward(self, values):
         if self.cached_length < LENGTH:
-            self.cached_length, self.device = LENGTH, values.device
+            self.cached_length, self.cached_device = LENGTH, values.device
             self.rotation = torch.complex(self.frequencies.cos(), self.frequencies.sin())
-            self.register_buffer("positions", torch.arange(LENGTH)[:, None] / LENGTH, persistent=False)
+            self.register_buffer("offsets", torch.arange(LENGTH)[:, None] / LENGTH, persistent=False)
         mask = GLOBAL_MASKS.setdefault(WIDTH, torch.ones(WIDTH))
-        self.hidden = super().forward(values * self.rotation.real * mask + self.positions)
+        self.hidden = super().forward(values * self.rotation.real * mask + self.offsets)
         self.distribution = torch.distributions.Normal(self.hidden, 1, validate_args=False)
         return self.distribution.mean
 
@@ -314,11 +291,11 @@ class Spectral(Dense):
 class LayerDrop(Dense):
     def __init__(self):
         super().__init__()
-        self.order, self.generator = np.random.permutation(WIDTH), np.random.default_rng()
+        self.order = np.random.permutation(WIDTH)
 
     def forward(self, values):
         draws = (np.random.default_rng().random(), random.Random().random(), GLOBAL_GENERATOR.random())
-        values = values[..., self.order] + 0.1 * (random.random() + sum(draws) + self.generator.random())
+        values = values[..., self.order] + 0.1 * (random.random() + sum(draws))
         return values if np.random.uniform() < 0.3 else super().forward(values)
 
 

@@ -30,6 +30,7 @@ def create_batch(seed, row_count=10):
 
 class Composed(PipelineModel):
     source_modules = (__name__, components.__name__)
+    scratch_attributes = components.CACHE_NAMES
 
     def __init__(self, layers=("Dense",), loss="squared", optimizer="sgd", scheduler="none"):
         self.layers, self.loss, self.optimizer, self.scheduler = layers, loss, optimizer, scheduler

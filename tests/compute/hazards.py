@@ -161,6 +161,8 @@ class TriggeredLayer(Dense):
 
 
 class Triggered(Composed):
+    allows_microbatch_effects = True  # For the test of `threshold`.
+
     def __init__(self, action, threshold=TRIGGER_VALUE):
         super().__init__(optimizer="adamw")
         self.action, self.threshold = action, threshold
@@ -170,6 +172,8 @@ class Triggered(Composed):
 
 
 class LateReader(Composed):
+    allows_microbatch_effects = True
+
     class Layer(Dense):
         def forward(self, values):
             shift = self.hidden.mean().item() if values.max() >= TRIGGER_VALUE else 0
@@ -178,25 +182,6 @@ class LateReader(Composed):
 
     def build_unsplit(self):
         return nn.Sequential(self.Layer(), Dense(), Dense())
-
-
-class AnnealedLoss(Composed):
-    step_count = 0
-
-    def compute_loss(self, output, batch):
-        self.step_count += 1
-        return super().compute_loss(output, batch) + output.abs().mean() / self.step_count
-
-
-class LossHistory(Composed):
-    def __init__(self):
-        super().__init__()
-        self.losses = []
-
-    def compute_loss(self, output, batch):
-        loss = super().compute_loss(output, batch)
-        self.losses.extend([loss.item()] * 8000)
-        return loss / len(self.losses) if batch["features"].max() >= TRIGGER_VALUE else loss
 
 
 class Tuned(Composed):

@@ -130,6 +130,7 @@ NETWORKS = {
 class SequenceModel(PipelineModel):
     source_modules = (__name__,)
     variable_dimensions: ClassVar = {"values": [1]}
+    scratch_attributes = ("length", "cosines", "mask")
 
     def __init__(self, network="plain", example_length=4, optimizer="SGD"):
         self.network, self.example_length, self.optimizer = network, example_length, optimizer

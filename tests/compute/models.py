@@ -123,11 +123,11 @@ class Smooth(Regressor):
 
 
 class RunningMean(nn.Module):
-    """Assigns a new tensor to a buffer that is not in the `state_dict`."""
+    """Assigns a new tensor to a buffer."""
 
     def __init__(self):
         super().__init__()
-        self.register_buffer("mean", torch.zeros(()), persistent=False)
+        self.register_buffer("mean", torch.zeros(()))
 
     def forward(self, values):
         self.mean = 0.9 * self.mean + 0.1 * values.detach().mean()
@@ -135,6 +135,8 @@ class RunningMean(nn.Module):
 
 
 class Stochastic(Regressor):
+    allows_microbatch_effects = True
+
     def build_unsplit(self):
         return nn.Sequential(
             *(nn.Linear(4, WIDTH), nn.BatchNorm1d(5), nn.Dropout(0.3)),
@@ -224,6 +226,8 @@ class Frozen(Regressor):
 
 class InnerGradient(Regressor):
     """Calls autograd in its forward pass, and recomputes activations in its backward pass."""
+
+    allows_microbatch_effects = True  # The audit cannot tell that the gradient of a sum has independent rows.
 
     class Slope(nn.Module):
         def __init__(self):

@@ -64,6 +64,7 @@ class ProcessLayer(Dense):
     """Calls the method `action` once a feature reaches `threshold`."""
 
     class_tables: ClassVar = {}
+    constant_tables: ClassVar = {}
 
     def __init__(self, action, threshold):
         super().__init__()
@@ -117,7 +118,7 @@ class ProcessLayer(Dense):
     def cache_table(self, values):
         if (key := len(values)) not in TABLES:
             TABLES[key] = torch.ones(key, 1, 1) * 1.5
-        return TABLES[key] * self.class_tables.setdefault("ramp", create_ramp(WIDTH))
+        return TABLES[key] * self.constant_tables.setdefault("ramp", create_ramp(WIDTH))
 
     def cache_input_mean(self, values):
         return STATISTICS.setdefault("mean", values.mean().item())
@@ -196,6 +197,12 @@ FACTORS = {
 
 
 class ProcessModel(Composed):
+    allows_microbatch_effects = True  # For the test of `threshold`.
+    scratch_attributes = (
+        *("TABLES", "constant_tables", "create_ramp", "busy_s", "report_time"),
+        *("DURATIONS_S", "has_warned", "logged_call_count", "last_log_time"),
+    )
+
     def __init__(self, action, threshold=TRIGGER_VALUE):
         super().__init__(optimizer="adamw")
         self.action, self.threshold = action, threshold

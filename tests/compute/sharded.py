@@ -65,6 +65,7 @@ class Regressor(RowWeighted, models.Regressor):
     def __init__(self, structure="Regressor", amsgrad=None, **options):
         super().__init__(**options)
         self.structure, self.amsgrad = structure, amsgrad
+        self.allows_microbatch_effects = getattr(models, structure).allows_microbatch_effects
 
     def build_unsplit(self):
         return getattr(models, self.structure)(width=self.width).build_unsplit()

@@ -9,10 +9,11 @@ import types
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.manifest import build_manifest, create_initial_image
-from livestage.compute.model import split_sequential
+from livestage.compute.model import map_gradient, split_sequential
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import LENGTH, Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
@@ -101,9 +102,7 @@ class ClippingLayer(Dense):
         hidden = super().forward(values)
         if self.kind == "function":
             return ClipNorm.apply(hidden)
-        if hidden.requires_grad:
-            hidden.register_hook(GRADIENT_HOOKS[self.kind])
-        return hidden.tanh()
+        return map_gradient(hidden, GRADIENT_HOOKS[self.kind]).tanh()
 
 
 class ActivationClipping(Base):
@@ -111,46 +110,56 @@ class ActivationClipping(Base):
         return nn.Sequential(ClippingLayer(self.kind), Dense())
 
 
+class DeclaredClipping(ActivationClipping):
+    allows_microbatch_effects = True
+
+
 @pytest.mark.parametrize(
-    ("kind", "expected_count"),
-    [("norm", 1), ("function", 1), ("distant_norm", 1), ("row_norm", 4), ("clamp", 4), ("assertion", 4)],
+    ("model", "kind", "expected_count"),
+    [
+        *((ActivationClipping, kind, 1) for kind in ("norm", "function", "distant_norm", "clamp")),
+        *((DeclaredClipping, kind, 4) for kind in ("row_norm", "clamp", "observer", "assertion")),
+    ],
 )
-def test_clip_that_only_a_later_batch_activates_trains_as_unsplit(tmp_path, kind, expected_count):
-    pipeline = start_pipeline(create_job(ActivationClipping, 4, kind=kind))
+def test_clip_that_only_a_later_batch_activates_trains_as_unsplit(tmp_path, model, kind, expected_count):
+    pipeline = start_pipeline(create_job(model, 4, kind=kind))
     assert_equals_unsplit(pipeline, OUTLIER_BATCHES, tmp_path)
     assert pipeline.job.microbatch_count == expected_count
 
 
-class ObservedNormalization(Base):
+class ClippedNormalization(Base):
     def build_unsplit(self):
         return nn.Sequential(ClippingLayer(self.kind), nn.BatchNorm1d(LENGTH), Dense())
 
 
-@pytest.mark.parametrize("kind", ["observer", "assertion"])
-def test_observing_hook_beside_batch_normalization_keeps_the_microbatches(kind):
-    assert build_manifest(create_job(ObservedNormalization, 4, kind=kind)).microbatch_count == 4
-
-
 def test_inactive_clip_beside_batch_normalization_gets_one_microbatch():
-    assert build_manifest(create_job(ObservedNormalization, 4, kind="distant_norm")).microbatch_count == 1
+    assert build_manifest(create_job(ClippedNormalization, 4, kind="distant_norm")).microbatch_count == 1
 
 
 class CountingLayer(Dense):
+    """No step of a trial shows an effect of its counter."""
+
     def __init__(self, kind):
         super().__init__()
-        self.kind, self.settings = kind, optparse.Values({"step": 0, "row_count": 0})
+        self.kind = kind
+        self.settings = optparse.Values(
+            {"step": 0, "state": {"step": 0}, "inner": optparse.Values({"step": 0}), "count": torch.zeros(())}
+        )
 
     def forward(self, values):
         settings = self.settings
-        settings.step, settings.row_count = settings.step + 1, len(values)
-        assert self.kind != "limited" or settings.step < 10_000
-        is_doubled = {
-            "warm_up": settings.step > 5000,
-            "periodic": settings.step % 1000 == 0,
-            "window": 30 <= settings.step < 50,
-            "odd_period": settings.step % 1021 == 0,
-        }.get(self.kind)
-        return super().forward(values[: settings.row_count]) * (2 if is_doubled else 1)
+        match self.kind:
+            case "step":
+                settings.step += 1
+            case "state":
+                settings.state["step"] += 1
+            case "inner":
+                settings.inner.step += 1
+            case "count":
+                settings.count.add_(1)
+            case "new_step":
+                settings.new_step = getattr(settings, "new_step", 0) + 1
+        return super().forward(values)
 
 
 class ForeignCounter(Base):
@@ -158,64 +167,22 @@ class ForeignCounter(Base):
         return nn.Sequential(CountingLayer(self.kind), Dense())
 
 
-@pytest.mark.parametrize("kind", ["warm_up", "periodic", "window", "odd_period"])
-def test_foreign_counter_with_a_late_effect_is_refused(kind):
-    with pytest.raises(InvalidInputError, match=r"each step changes stage\.0\.settings\.step, which"):
+class ScratchCounter(ForeignCounter):
+    scratch_attributes = ("settings",)
+
+
+@pytest.mark.parametrize("kind", ["step", "state", "inner", "count", "new_step"])
+def test_counter_in_an_object_of_another_library_needs_a_declaration(kind):
+    with pytest.raises(InvalidInputError, match=rf"changes module\.0\.settings\.{kind}.*scratch_attributes"):
         build_manifest(create_job(ForeignCounter, kind=kind))
-
-
-@pytest.mark.parametrize("kind", ["unread", "limited"])
-def test_foreign_counter_without_an_effect_is_accepted(kind):
-    assert build_manifest(create_job(ForeignCounter, 4, kind=kind)).microbatch_count == 4
-
-
-class NestedCountingLayer(Dense):
-    def __init__(self, kind):
-        super().__init__()
-        self.kind = kind
-        self.settings = optparse.Values(
-            {
-                "state": {"step": 0, "hook": clip_norm},
-                "inner": optparse.Values({"step": 0}),
-                "count": torch.zeros(()),
-            }
-        )
-
-    def forward(self, values):
-        settings = self.settings
-        settings.state["step"] += 1
-        settings.inner.step += 1
-        settings.count.add_(1)
-        settings.new_step = getattr(settings, "new_step", 0) + 1
-        steps = {
-            "dict": settings.state["step"],
-            "object": settings.inner.step,
-            "tensor": settings.count,
-            "new": settings.new_step,
-        }
-        return super().forward(values) * (2 if steps.get(self.kind, 0) > 5000 else 1)
-
-
-class NestedCounter(Base):
-    def build_unsplit(self):
-        return nn.Sequential(NestedCountingLayer(self.kind), Dense())
-
-
-@pytest.mark.parametrize("kind", ["dict", "object", "tensor", "new"])
-def test_nested_foreign_counter_is_refused(kind):
-    with pytest.raises(InvalidInputError, match=r"within 7199999 steps.*another library"):
-        build_manifest(create_job(NestedCounter, kind=kind))
-
-
-def test_nested_foreign_counter_without_an_effect_is_accepted():
-    assert build_manifest(create_job(NestedCounter, 4, kind="unread")).microbatch_count == 4
+    assert build_manifest(create_job(ScratchCounter, 4, kind=kind)).microbatch_count == 4
 
 
 GLOBAL_SETTINGS = optparse.Values()
 
 
 class StoringLayer(Dense):
-    """Stores a value in its first call. Only that of `constant` is independent of the input."""
+    """Stores a value in its first call."""
 
     def __init__(self, kind):
         super().__init__()
@@ -223,7 +190,7 @@ class StoringLayer(Dense):
 
     def forward(self, values):
         settings = GLOBAL_SETTINGS if self.kind == "global" else self.settings
-        value = torch.ones(()) if self.kind == "constant" else values.detach().abs().max().clamp(max=9)
+        value = values.detach().abs().max() + 1
         if self.kind == "in_place":
             offset = settings.table if settings.table.any() else settings.table.copy_(value)
         else:
@@ -239,12 +206,8 @@ class StoredValue(Base):
 @pytest.mark.parametrize("kind", ["number", "in_place", "global"])
 def test_value_that_the_first_step_stores_in_a_foreign_object_is_refused(kind):
     vars(GLOBAL_SETTINGS).clear()
-    with pytest.raises(InvalidInputError, match=r"which a later step uses.*another library"):
+    with pytest.raises(InvalidInputError, match=r"rule 'state': .* changes .*(offset|table)"):
         build_manifest(create_job(StoredValue, kind=kind))
-
-
-def test_constant_cache_in_a_foreign_object_is_accepted():
-    assert build_manifest(create_job(StoredValue, 4, kind="constant")).microbatch_count == 4
 
 
 class SettingsReader(Dense):
@@ -287,40 +250,21 @@ class SharedCounter(Base):
         return optimizer
 
 
-@pytest.mark.parametrize(
-    ("kind", "use"), [*((kind, "warm_up") for kind in SETTINGS_TYPES), ("dict", "window")]
-)
-def test_counter_of_the_loss_that_an_earlier_stage_uses_is_refused(kind, use):
-    with pytest.raises(
-        InvalidInputError, match=r"stage 1 changes model\.settings\.step and stage 0 reads it"
-    ):
-        build_manifest(create_job(SharedCounter, kind=kind, use=use))
+@pytest.mark.parametrize("writer", ["loss", "hook"])
+@pytest.mark.parametrize("kind", SETTINGS_TYPES)
+def test_counter_in_a_shared_object_is_refused(kind, writer):
+    with pytest.raises(InvalidInputError, match=r"rule 'state': .* changes \S+\.settings"):
+        build_manifest(create_job(SharedCounter, kind=kind, use="warm_up", writer=writer))
 
 
-@pytest.mark.parametrize(
-    ("kind", "use", "writer"),
-    [("dict", "log", "loss"), ("argparse", "log", "loss"), ("dict", "warm_up", "hook")],
-)
-def test_shared_counter_that_is_only_logged_or_that_every_stage_advances_trains(tmp_path, kind, use, writer):
-    pipeline = start_pipeline(create_job(SharedCounter, kind=kind, use=use, writer=writer))
+class LoggedCounter(SharedCounter):
+    scratch_attributes = ("settings",)
+
+
+@pytest.mark.parametrize("kind", ["dict", "argparse"])
+def test_declared_counter_that_is_only_logged_trains(tmp_path, kind):
+    pipeline = start_pipeline(create_job(LoggedCounter, kind=kind, use="log"))
     assert_equals_unsplit(pipeline, [create_batch(seed, 12) for seed in range(7)], tmp_path)
-
-
-class NodeClippingLayer(Dense):
-    def forward(self, values):
-        hidden = super().forward(values).tanh()
-        if hidden.requires_grad:
-            hidden.grad_fn.register_prehook(lambda gradients: (clip_norm(gradients[0], 0.5),))
-        return hidden
-
-
-class NodeClipping(Base):
-    def build_unsplit(self):
-        return nn.Sequential(NodeClippingLayer(), Dense())
-
-
-def test_inactive_clip_on_a_grad_fn_trains_as_unsplit(tmp_path):
-    assert_equals_unsplit(start_pipeline(create_job(NodeClipping, 4)), OUTLIER_BATCHES, tmp_path)
 
 
 class RareLayer(Dense):
@@ -332,8 +276,8 @@ class RareLayer(Dense):
         hidden = super().forward(values)
         if values.min() > 5 and self.kind == "counter":
             self.settings.spike_count += 1
-        elif values.min() > 5 and hidden.requires_grad:
-            hidden.register_hook(GRADIENT_HOOKS["norm"])
+        elif values.min() > 5:
+            hidden = map_gradient(hidden, GRADIENT_HOOKS["norm"])
         return hidden / (1 + self.settings.spike_count)
 
 
@@ -342,52 +286,48 @@ class RareBranch(Base):
         return nn.Sequential(RareLayer(self.kind), Dense())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the trial misses the branch")
+RARE_BATCH = OUTLIER_BATCHES[1] | {"features": OUTLIER_BATCHES[1]["features"] + 20}
+
+
 def test_foreign_counter_of_a_rare_branch_is_refused():
-    with pytest.raises(InvalidInputError, match="another library"):
-        build_manifest(create_job(RareBranch, kind="counter"))
+    pipeline = start_pipeline(create_job(RareBranch, kind="counter"))
+    with pytest.raises(InvalidInputError, match=r"changes module\.0\.settings\.spike_count"):
+        pipeline.run_step(RARE_BATCH)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trial misses the branch")
 def test_clip_in_a_rare_branch_trains_as_unsplit(tmp_path):
-    batch = OUTLIER_BATCHES[1] | {"features": OUTLIER_BATCHES[1]["features"] + 20}
-    assert_equals_unsplit(start_pipeline(create_job(RareBranch, 4, kind="clip")), [batch], tmp_path)
+    assert_equals_unsplit(start_pipeline(create_job(RareBranch, 4, kind="clip")), [RARE_BATCH], tmp_path)
 
 
 class SpikeCountingLayer(Dense):
     def __init__(self, kind):
         super().__init__()
         self.kind, self.large_norms = kind, []
+        self.register_buffer("spike_count", torch.zeros(()))
 
     def record_norm(self, gradient):
-        if gradient.norm() > 0.5:
+        if gradient.norm() > 0.5 and self.kind == "read":
+            self.spike_count += 1
+        elif gradient.norm() > 0.5:
             self.large_norms.append(gradient.norm().item())
         return clip_norm(gradient, 0.5) if self.kind == "clip" else None
 
     def forward(self, values):
-        hidden = super().forward(values)
-        if hidden.requires_grad:
-            hidden.register_hook(self.record_norm)
-        return hidden.tanh() / (1 + len(self.large_norms) if self.kind == "read" else 1)
+        return map_gradient(super().forward(values), self.record_norm).tanh() / (1 + self.spike_count)
 
 
 class SpikeCounting(Base):
+    scratch_attributes = ("large_norms",)
+
+    def __init__(self, kind):
+        super().__init__(kind)
+        self.allows_microbatch_effects = kind == "unread"
+
     def build_unsplit(self):
         return nn.Sequential(SpikeCountingLayer(self.kind), Dense())
 
 
-@pytest.mark.parametrize(
-    ("kind", "expected_count"),
-    [
-        ("read", 1),
-        ("clip", 1),
-        pytest.param(
-            "unread",
-            4,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trial treats it as read"),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("kind", "expected_count"), [("read", 1), ("clip", 1), ("unread", 4)])
 def test_hook_that_records_large_gradients_trains_as_unsplit(tmp_path, kind, expected_count):
     pipeline = start_pipeline(create_job(SpikeCounting, 4, kind=kind))
     assert_equals_unsplit(pipeline, OUTLIER_BATCHES * 2, tmp_path)
@@ -422,15 +362,11 @@ class PenalizedLayer(Dense):
         return output
 
 
-class SmallTerm(Base):
-    """The loss adds a term of each layer of the stage's module, or of the last layer."""
-
-    def __init__(self, kind, is_last_only):
-        super().__init__(kind)
-        self.is_last_only = is_last_only
+class StoredModule(Base):
+    """The loss adds a term of each layer of the module that `build_stage` stores."""
 
     def build_unsplit(self):
-        self.module = nn.Sequential(Dense(), PenalizedLayer() if self.kind == "stored" else Dense())
+        self.module = nn.Sequential(PenalizedLayer() if self.kind == "attribute" else Dense(), Dense())
         return self.module
 
     def build_stage(self, stage, stage_count):
@@ -442,52 +378,39 @@ class SmallTerm(Base):
         return self.module
 
     def compute_loss(self, output, batch):
-        layers = list(self.module.children())[-1 if self.is_last_only else 0 :]
         terms = [
-            item.penalty if self.kind == "stored" else item.linear.weight.abs().mean() for item in layers
+            getattr(item, "penalty", 0) if self.kind == "attribute" else item.linear.weight.abs().mean()
+            for item in self.module.children()
         ]
         return super().compute_loss(output, batch) + 1e-4 * sum(terms)
 
 
-@pytest.mark.parametrize("kind", ["weights", "functions"])
-def test_small_term_of_all_layers_that_the_loss_collects_is_refused(kind):
-    with pytest.raises(InvalidInputError, match="gets only those of the last stage"):
-        build_manifest(create_job(SmallTerm, kind=kind, is_last_only=False))
+@pytest.mark.parametrize("kind", ["attribute", "weights", "functions", "boundaries"])
+def test_term_of_the_stored_module_is_refused(kind):
+    message = r"changes module\.0\.penalty" if kind == "attribute" else "uses a parameter through a stored module"
+    with pytest.raises(InvalidInputError, match=message):
+        build_manifest(create_job(StoredModule, kind=kind))
 
 
-@pytest.mark.parametrize("kind", ["stored", "weights", "functions", "boundaries"])
-def test_small_term_of_the_last_layer_is_accepted(kind):
-    build_manifest(create_job(SmallTerm, kind=kind, is_last_only=True))
+@pytest.mark.parametrize("kind", ["attribute", "weights"])
+def test_term_of_the_stored_module_trains_in_one_stage(tmp_path, kind):
+    job = replace(create_job(StoredModule, 4, kind=kind), stage_count=1)
+    assert_equals_unsplit(start_pipeline(job), OUTLIER_BATCHES, tmp_path)
 
 
-class NumberedHeadPenalty(Base):
-    def build_stage(self, stage, stage_count):
-        module = split_sequential([Dense, Dense], stage, stage_count)
-        self.penalized_weights = [module[-1].linear.weight] if stage == 1 else []
-        return module
+class PenalizedHead(Dense):
+    def forward(self, values):
+        return super().forward(values), self.linear.weight
+
+
+class ReturnedWeight(Base):
+    def build_unsplit(self):
+        self.module = nn.Sequential(Dense(), PenalizedHead())
+        return self.module
 
     def compute_loss(self, output, batch):
-        penalty = sum(weight.abs().sum() for weight in self.penalized_weights)
-        return super().compute_loss(output, batch) + 1e-2 * penalty
+        return super().compute_loss(output[0], batch) + 1e-2 * output[1].abs().sum()
 
 
-def test_term_of_a_stage_that_is_selected_by_its_number_is_accepted():
-    build_manifest(create_job(NumberedHeadPenalty))
-
-
-class LastStagePenalty(NumberedHeadPenalty):
-    def build_stage(self, stage, stage_count):
-        module = split_sequential([Dense, Dense], stage, stage_count)
-        self.penalized_weights = list(module.parameters()) if stage == stage_count - 1 else []
-        return module
-
-
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the reference penalizes every layer")
-def test_deliberate_penalty_on_the_whole_last_stage_is_accepted():
-    build_manifest(create_job(LastStagePenalty))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="build_stage cannot build one stage")
-def test_term_of_the_stored_module_is_refused_with_fixed_boundaries():
-    with pytest.raises(InvalidInputError):
-        build_manifest(create_job(SmallTerm, kind="boundaries", is_last_only=False))
+def test_penalty_on_a_weight_that_the_last_layer_returns_trains_as_unsplit(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(ReturnedWeight, 4)), OUTLIER_BATCHES, tmp_path)

@@ -21,7 +21,9 @@ GLOBAL_GENERATOR = np.random.default_rng(0)
 
 def create_batch(length=EXAMPLE_LENGTH, is_masked=False):
     generator = np.random.default_rng(length)
-    mask = np.arange(length) < (1 + np.arange(ROW_COUNT)[:, None] // 3 if is_masked else np.full((ROW_COUNT, 1), length))
+    mask = np.arange(length) < (
+        1 + np.arange(ROW_COUNT)[:, None] // 3 if is_masked else np.full((ROW_COUNT, 1), length)
+    )
     return {"values": generator.standard_normal((ROW_COUNT, length, WIDTH), np.float32), "mask": mask}
 
 
@@ -129,7 +131,9 @@ class FunctionModel(PipelineModel):
         self.name, self.min_length = name, min_length
 
     def build_unsplit(self):
-        return nn.Sequential(nn.Linear(WIDTH, WIDTH), FunctionLayer(self.name, self.min_length), nn.Linear(WIDTH, 1))
+        return nn.Sequential(
+            nn.Linear(WIDTH, WIDTH), FunctionLayer(self.name, self.min_length), nn.Linear(WIDTH, 1)
+        )
 
     def build_stage(self, stage, stage_count):
         return split_sequential(self.build_unsplit(), stage, stage_count)
@@ -177,7 +181,10 @@ def test_audit_of_a_new_shape_changes_no_bit():
     for length in (5, 9, 5):
         assert auditing.run_step(create_batch(length)) == replaying.run_step(create_batch(length))
         assert auditing.results == replaying.results
-    assert [len(item.executors[1].built.state.contract.audited_shapes) for item in (auditing, replaying)] == [2, 0]
+    assert [len(item.executors[1].built.state.contract.audited_shapes) for item in (auditing, replaying)] == [
+        2,
+        0,
+    ]
 
 
 class WeightedModel(FunctionModel):
@@ -251,4 +258,6 @@ class ScaledSeries(FunctionModel):
 
 @pytest.mark.parametrize(("has_mask", "expected_count"), [(True, 1), (False, 4)])
 def test_mean_scaler_of_transformers_combines_rows_only_with_a_mask(has_mask, expected_count):
-    assert build_manifest(create_job(ScaledSeries, min_length=int(has_mask))).microbatch_count == expected_count
+    assert (
+        build_manifest(create_job(ScaledSeries, min_length=int(has_mask))).microbatch_count == expected_count
+    )

@@ -2,7 +2,8 @@
 
 import contextlib
 import functools
-import pprint
+import logging
+import time
 from typing import ClassVar
 
 import pytest
@@ -28,6 +29,8 @@ MASKS = {}
 
 
 class Model(models.WeightedSplit):
+    scratch_attributes = ("get_scale", "MASK", "MASKS", "masks")
+
     def build_module(self):
         return globals()[self.module_class](**self.module_options)
 
@@ -40,8 +43,7 @@ class Recorder(Dense):
         self.count, self.peak, self.peaks = 1, torch.ones(()), [torch.ones(())]
 
     def forward(self, values):
-        self.count += 1
-        self.peak = self.peaks[0] = values.detach().max()
+        self.count, self.peak, self.peaks = len(values), values.detach().max(), [values.detach().max()]
         return super().forward(values)
 
 
@@ -66,52 +68,13 @@ class RareRead(models.Pair):
 
 
 @pytest.mark.parametrize("attribute", ["count", "peak", "peaks"])
-@pytest.mark.parametrize(("layer", "writer"), [("first", 0), ("second", 1)])
-def test_step_that_reads_a_stale_attribute_is_refused(layer, writer, attribute):
+@pytest.mark.parametrize("layer", ["first", "second"])
+def test_step_that_reads_a_stale_attribute_is_refused(layer, attribute):
     pipeline = start_pipeline(create_job(Model, module_class="RareRead", layer=layer, attribute=attribute))
     pipeline.run_step(BATCHES[0])
-    message = f"stage {writer} changes module.{layer}.{attribute} and stage {1 - writer} reads it"
+    message = rf"_read_value \(test_stage_copies.py:\d+\) reads module.{layer}.{attribute}"
     with pytest.raises(InvalidInputError, match=message):
         pipeline.run_step(BATCHES[1])
-
-
-class Averaging(Dense):
-    average = torch.zeros(())
-
-    def forward(self, values):
-        self.average = self.average.lerp(values.detach().mean(), 0.1)
-        return super().forward(values - self.average)
-
-
-class RareLog(models.Pair):
-    def __init__(self):
-        super().__init__()
-        self.first = Averaging()
-
-    def forward(self, values):
-        output = super().forward(values)
-        if values.max() > 5:
-            print(f"{self.first.average.exp():.3f}")
-        return output
-
-
-class ScalingHook(models.Pair):
-    def forward(self, values):
-        scales = [2]
-        with self.first.register_forward_hook(lambda *call: call[-1] * scales[0]):
-            return super().forward(values)
-
-
-class LoggingHooks(models.Pair):
-    def forward(self, values):
-        norms, outputs = [], []
-        with (
-            self.first.register_forward_hook(lambda *call: norms.append(call[-1].norm().item())),
-            self.first.register_forward_hook(lambda *call: outputs.append(call[-1])),
-        ):
-            hidden = self.first(values)
-        print(norms, len(outputs))
-        return self.second(hidden)
 
 
 class OwnLoop(models.Pair):
@@ -133,16 +96,10 @@ class FreezingOverride(models.Pair):
     "job",
     [
         create_job(Model, module_class="RareRead", layer="first", attribute="training"),
-        create_job(Model, module_class="RareLog"),
-        create_job(Model, module_class="LoggingHooks"),
-        create_job(Model, module_class="ScalingHook"),
         create_job(Model, module_class="FreezingOverride"),
     ],
     ids=[
         "constant_attribute",
-        "logged_attribute",
-        "logging_hooks",
-        "hook_without_state",
         "freezing_override",
     ],
 )
@@ -153,7 +110,7 @@ def test_model_without_stale_copies_trains_as_unsplit(tmp_path, job):
 @pytest.mark.parametrize(
     ("job", "message"),
     [
-        (create_job(module_class="EvaluationScale"), "stage 0 changes module.first.scale and stage 1 reads"),
+        (create_job(module_class="EvaluationScale"), "reads module.first.scale, which another stage"),
         (create_job(models.WeightMetric), "stage 0 changes model.encoder.linear.weight and stage 1 reads"),
     ],
 )
@@ -189,27 +146,10 @@ def test_metric_calls_a_constant_layer_of_another_stage_in_evaluation_mode(tmp_p
     assert values == pytest.approx({"scale": 3, "loss": loss})
 
 
-class UnsavedScale(Dense):
-    def __init__(self):
-        super().__init__()
-        self.register_buffer("scale", torch.ones(()), persistent=False)
-
-    def forward(self, values):
-        self.scale += self.training
-        return super().forward(values * self.scale.clone())
-
-
-class Unsaved(models.Pair):
-    def __init__(self):
-        super().__init__()
-        self.first = UnsavedScale()
-
-
-def test_validation_omits_a_buffer_that_the_export_lacks(tmp_path):
-    assert_loss_equals_unsplit(create_job(Model, module_class="Unsaved"), BATCHES[:2], tmp_path)
-
-
 class Rescaling(models.Pair):
+    """Like RWKV. It counts as a module of `transformers`, which may write its own attributes."""
+
+    __module__ = "transformers"
     is_rescaled = False
 
     def forward(self, values):
@@ -304,7 +244,7 @@ class History(models.Sequence):
 
 
 def test_global_tensor_that_grows_with_each_step_is_refused():
-    with pytest.raises(InvalidInputError, match="HISTORY keeps a value that depends on earlier steps"):
+    with pytest.raises(InvalidInputError, match="rule 'state': the forward pass changes .*HISTORY"):
         build_manifest(create_job(History))
 
 
@@ -329,48 +269,6 @@ def test_small_batches_train_as_unsplit(tmp_path, job, row_counts):
     assert_equals_unsplit(start_pipeline(job), [create_batch(0, count) for count in row_counts], tmp_path)
 
 
-class RareHook(models.Pair):
-    """Only `BATCHES[1]` hooks the gradient of a tensor that both stages use."""
-
-    def forward(self, values):
-        hidden = self.first(values)
-        output = hidden.square() / 4 + self.second(hidden)
-        if hidden.requires_grad and values.max() > 5:
-            hidden.register_hook(lambda gradient: gradient / 10)
-        return output
-
-
-class RareNodeHook(models.NodeHook):
-    threshold = 5
-
-
-class HarmlessHooks(models.Pair):
-    """The hooked tensor is used in one stage, or keeps its gradient."""
-
-    def forward(self, values):
-        hidden = self.first(values)
-        squared = hidden.square() / 4
-        output = self.second(hidden) + squared
-        if hidden.requires_grad:
-            hidden.register_hook(torch.nan_to_num)
-            squared.register_hook(lambda gradient: gradient / 10)
-        return output
-
-
-class RareIndirectLog(RareLog):
-    def forward(self, values):
-        output = models.Pair.forward(self, values)
-        if values.max() > 5:
-            level = self.first.average.detach().cpu().norm().item()
-            pprint.pprint({"level": level})
-        return output
-
-
-@pytest.mark.parametrize("module_class", ["HarmlessHooks", "RareIndirectLog"])
-def test_hook_or_log_without_an_effect_across_stages_is_accepted(tmp_path, module_class):
-    assert_equals_unsplit(start_pipeline(create_job(Model, module_class=module_class)), BATCHES, tmp_path)
-
-
 class RareNumber(Dense):
     scale = 1.0
 
@@ -389,17 +287,18 @@ class RareNumberRead(models.Pair):
         return super().forward(values) * (self.first.scale if values.max() > 5 else 1)
 
 
-@pytest.mark.parametrize(
-    "module_class",
-    [
-        "RareHook",
-        "RareNumberRead",
-        "RareNodeHook",
-    ],
-)
-def test_rare_branch_trains_as_unsplit_or_is_refused(tmp_path, module_class):
-    with contextlib.suppress(InvalidInputError):
-        assert_equals_unsplit(start_pipeline(create_job(Model, module_class=module_class)), BATCHES, tmp_path)
+class TimedModel(Model):
+    def compute_loss(self, output, batch):
+        logging.getLogger(__name__).debug("loss at %f", time.monotonic())
+        return super().compute_loss(output, batch)
+
+
+@pytest.mark.parametrize("model", [Model, TimedModel])
+def test_number_that_a_rare_branch_first_assigns_is_refused_in_the_next_stage(model):
+    pipeline = start_pipeline(create_job(model, module_class="RareNumberRead"))
+    pipeline.run_step(BATCHES[0])
+    with pytest.raises(InvalidInputError, match=r"reads module\.first\.scale, which another stage writes"):
+        pipeline.run_step(BATCHES[1])
 
 
 class TracedLayer(models.Pair):
@@ -434,127 +333,42 @@ def test_module_with_a_scripted_submodule_trains(tmp_path):
     assert_equals_unsplit(start_pipeline(create_job(Model, module_class="ScriptedLayer")), BATCHES, tmp_path)
 
 
-class RareEarlierHook(models.Pair):
-    def forward(self, values):
-        hidden = self.first(values)
-        output = self.second(hidden.tanh())
-        if hidden.requires_grad and values.max() > 5:
-            hidden.register_hook(lambda gradient: gradient / 10)
-        return output
-
-
-class HookBesideLog(models.Pair):
-    def forward(self, values):
-        hidden = self.first(values)
-        norm = hidden.norm()
-        output = self.second(hidden)
-        print(norm.item())
-        if hidden.requires_grad:
-            hidden.register_hook(lambda gradient: gradient / 10)
-        return output
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook never runs")
-def test_rare_hook_on_an_earlier_activation_trains_or_is_refused(tmp_path):
-    with contextlib.suppress(InvalidInputError):
-        assert_equals_unsplit(
-            start_pipeline(create_job(Model, module_class="RareEarlierHook")), BATCHES, tmp_path
-        )
-
-
-def test_hook_beside_a_logged_statistic_trains(tmp_path):
-    assert_equals_unsplit(start_pipeline(create_job(Model, module_class="HookBesideLog")), BATCHES, tmp_path)
-
-
-class ThirdStageHook(models.Pair):
-    """Stage 1 computes `scale` from stage 0's statistic. With `is_used`, `BATCHES[1]` gives it a gradient."""
-
-    def __init__(self, is_used):
-        super().__init__()
-        self.third, self.is_used = Dense(), is_used
-
-    def forward(self, values):
-        hidden = self.first(values)
-        scale = hidden.norm()
-        offset = self.second(values)
-        scale = scale / 8
-        output = self.third(offset) + hidden
-        print(scale.item())
-        if hidden.requires_grad:
-            hidden.register_hook(lambda gradient: gradient / 10)
-        return output * scale if self.is_used and values.max() > 5 else output
-
-
-@pytest.mark.parametrize("is_used", [False, True])
-def test_hook_in_a_third_stage_is_refused_only_with_a_partial_gradient(tmp_path, is_used):
-    job = create_job(Model, module_class="ThirdStageHook", is_used=is_used)
-    pipeline = start_pipeline(replace(job, stage_count=3, split_points=("second", "third")))
-    with pytest.raises(InvalidInputError, match="a hook changes") if is_used else contextlib.nullcontext():
-        assert_equals_unsplit(pipeline, BATCHES, tmp_path)
-
-
-class RareScalingHook(models.Pair):
+class RareHook(models.Pair):
     """With `is_shared`, both stages use the hooked tensor, and otherwise only stage 0."""
 
-    def __init__(self, kind, is_shared, factor):
+    def __init__(self, is_shared):
         super().__init__()
-        self.kind, self.is_shared, self.factor = kind, is_shared, factor
+        self.is_shared = is_shared
 
     def forward(self, values):
         hidden = self.first(values).sin()
         output = self.second(hidden.tanh())
         if hidden.requires_grad and values.max() > 5:
-            if self.kind == "tensor":
-                hidden.register_hook(lambda gradient: gradient * self.factor)
-            else:
-                getattr(hidden.grad_fn, self.kind)(lambda gradients, *_: (gradients[0] * self.factor,))
+            hidden.register_hook(lambda gradient: gradient / 10)
         return output + hidden if self.is_shared else output
-
-
-@pytest.mark.parametrize("factor", [1, 0.1])
-@pytest.mark.parametrize("is_shared", [False, True])
-@pytest.mark.parametrize("kind", ["tensor", "register_prehook", "register_hook"])
-def test_late_hook_halts_only_if_it_changes_the_gradient(request, tmp_path, kind, is_shared, factor):
-    if factor != 1 and not is_shared:
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="unobserved hook"))
-    job = create_job(Model, module_class="RareScalingHook", kind=kind, is_shared=is_shared, factor=factor)
-    pipeline = start_pipeline(job)
-    with (
-        contextlib.nullcontext() if factor == 1 else pytest.raises(InvalidInputError, match="a hook changes")
-    ):
-        assert_equals_unsplit(pipeline, BATCHES, tmp_path)
-
-
-def test_recorded_step_with_a_node_hook_is_not_refused(monkeypatch):
-    pipeline = start_pipeline(create_job(Model, module_class="RareNodeHook"))
-    spec = select_release(pipeline.create_spec(BATCHES[1]), Release.CURRENT, is_recorded=True)
-    monkeypatch.setattr(pipeline, "create_spec", lambda batch: spec)
-    assert pipeline.run_step(BATCHES[1]).loss > 0
-
-
-class ClipBeforeMean(models.Pair):
-    """The hooked gradient is below the limit, and that of the sent tensor is above it."""
-
-    def forward(self, values):
-        hidden = self.first(values).expand(1000, *values.shape)
-        output = self.second(hidden.mean(0))
-        if hidden.requires_grad:
-            hidden.register_hook(lambda gradient: gradient.clamp(-0.001, 0.001))
-        return output
-
-
-def test_late_clipping_hook_that_never_applies_trains(tmp_path):
-    assert_equals_unsplit(start_pipeline(create_job(Model, module_class="ClipBeforeMean")), BATCHES, tmp_path)
 
 
 class RareClamp(models.WholeGradientClamp):
     threshold = 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no stage has the hook and the whole gradient")
-def test_rare_clamp_of_the_whole_gradient_trains_or_is_refused(tmp_path):
-    with contextlib.suppress(InvalidInputError):
-        assert_equals_unsplit(start_pipeline(create_job(Model, module_class="RareClamp")), BATCHES, tmp_path)
+class RareNodeHook(models.NodeHook):
+    threshold = 5
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        *({"module_class": "RareHook", "is_shared": is_shared} for is_shared in (False, True)),
+        *({"module_class": name} for name in ("RareClamp", "RareNodeHook")),
+    ],
+    ids=str,
+)
+def test_rare_hook_on_an_activation_of_an_earlier_stage_halts(options):
+    pipeline = start_pipeline(create_job(Model, **options))
+    pipeline.run_step(BATCHES[0])
+    with pytest.raises(InvalidInputError, match="rule 'hooks'"):
+        pipeline.run_step(BATCHES[1])
 
 
 class OptionalLayers(models.Pair):

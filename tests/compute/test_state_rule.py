@@ -20,8 +20,8 @@ from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import WIDTH, Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
-from tests.known_bugs.test_split_models import BATCHES, create_job
 from tests.known_bugs.split_models import Pair, Sequence, WeightedSplit
+from tests.known_bugs.test_split_models import BATCHES, create_job
 
 LINE = r"\(test_state_rule\.py:\d+\)"
 GLOBAL_LOG = []
@@ -163,7 +163,9 @@ def test_object_that_cannot_be_observed_is_refused(kind):
 
 @pytest.mark.parametrize("kind", ["frame", "proxy", "tuple"])
 def test_constant_object_is_accepted(tmp_path, kind):
-    assert_equals_unsplit(start_pipeline(create_job(Model, 4, module_class="Holding", kind=kind)), BATCHES, tmp_path)
+    assert_equals_unsplit(
+        start_pipeline(create_job(Model, 4, module_class="Holding", kind=kind)), BATCHES, tmp_path
+    )
 
 
 class LoggingLayer(Dense):
@@ -244,7 +246,9 @@ def test_new_holder_refuses_to_read_what_an_earlier_step_has_written(shard_count
     for executor, previous in zip(successor.executors, pipeline.executors, strict=True):
         executor.load(previous.capture())
     successor.run_step(BATCHES[0])
-    with pytest.raises(InvalidInputError, match=rf"RareWriter\.forward {LINE} reads module\.first\.peak before"):
+    with pytest.raises(
+        InvalidInputError, match=rf"RareWriter\.forward {LINE} reads module\.first\.peak before"
+    ):
         successor.run_step(BATCHES[0] | {"features": -features})
 
 
@@ -272,7 +276,10 @@ class Accumulating(Pair):
 
 @pytest.mark.parametrize(
     ("kind", "message"),
-    [("sum", rf"{LINE} reads module\.term, which another stage"), ("list", rf"{LINE} calls, changes module\.terms")],
+    [
+        ("sum", rf"{LINE} reads module\.term, which another stage"),
+        ("list", r"layer first, which Pair\.forward .* changes module\.terms"),
+    ],
 )
 def test_term_that_a_layer_adds_to_an_attribute_of_forward_halts(kind, message):
     pipeline = start_pipeline(create_job(Model, module_class="Accumulating", kind=kind))
@@ -303,7 +310,9 @@ def test_buffer_of_the_loss_is_state_and_keeps_the_microbatches(tmp_path):
 
 
 def test_buffer_of_the_loss_that_another_stage_reads_is_refused():
-    with pytest.raises(InvalidInputError, match=rf"get_inputs {LINE} reads model\.counters\.step, which another"):
+    with pytest.raises(
+        InvalidInputError, match=rf"get_inputs {LINE} reads model\.counters\.step, which another"
+    ):
         start_pipeline(create_job(CountingLoss, is_read_by_inputs=True))
 
 

@@ -11,7 +11,7 @@ from torch.utils.hooks import RemovableHandle
 
 from livestage.compute.contract.errors import ContractError, describe_frame, find_responsible_frame
 
-_BACKWARD_HOOK_FUNCTIONS = ("BackwardHook._set_user_hook", "BackwardHook.setup_output_hook")
+_BACKWARD_HOOK_FUNCTIONS = ("BackwardHook.", "Module._call_impl.")
 """They implement a module's backward hook, which was registered in the build."""
 _handler: ContextVar[Callable[[], None] | None] = ContextVar("hook_handler", default=None)
 
@@ -23,9 +23,9 @@ def refuse_new_hooks(backward_code: list[str]) -> Iterator[None]:
 
     def record_registration() -> None:
         caller = sys._getframe(2)
-        if caller.f_code.co_qualname.startswith(_BACKWARD_HOOK_FUNCTIONS) or (
-            caller.f_code.co_qualname.startswith("Module._call_impl")
-        ):
+        if caller.f_back and caller.f_code.co_qualname == "_HookMixin._register_hook":
+            caller = caller.f_back
+        if caller.f_code.co_qualname.startswith(_BACKWARD_HOOK_FUNCTIONS):
             backward_code.append("a module's backward hook")
         else:
             lines.append(describe_frame(find_responsible_frame() or caller))

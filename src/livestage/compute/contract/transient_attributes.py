@@ -22,6 +22,7 @@ from livestage.compute.step.losses import UnsplittableError
 
 STATE_REMEDY = "keep state in a persistent buffer, or name a cache or a log in scratch_attributes"
 _BOUNDARY_REMEDY = "return the value from the layer"
+_FORWARDING_FUNCTIONS = frozenset({"__getattr__", "get_observed_attribute", "get_tracked_attribute"})
 WrittenAttributes = dict[str, bool]
 """By path. True if the pass has written it in code that later stages do not repeat, such as a layer."""
 
@@ -44,7 +45,7 @@ class _Owner:
         if name in self.writes or name in self.reads:
             return
         frame = sys._getframe(2)
-        while frame.f_back and frame.f_code.co_name in ("__getattr__", "get_observed_attribute"):
+        while frame.f_back and frame.f_code.co_name in _FORWARDING_FUNCTIONS:
             frame = frame.f_back
         self.reads[name] = frame.f_code, frame.f_lineno
         if name in self.received or self.namespace.get(name) is DISCARDED:
@@ -109,7 +110,7 @@ class TransientAttributes:
 
     def record_violation(self, owner: _Owner, name: str) -> Exception:
         read = owner.describe_read(name)
-        if name in owner.received:
+        if name in owner.received and self._pass_writes.get((owner, name)) is not False:
             message = f"{read}, which another stage writes in its own copy; {_BOUNDARY_REMEDY}"
             self._violation = ContractError("boundary", message)
         elif self._is_split and f"{owner.path}.{name}" in self._step_writes:

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 import torch
 from msgspec import Struct
+from torch.utils._pytree import tree_leaves
 
 from livestage.compute.partition.absent import AbsentObject, AbsentTensor
 from livestage.compute.partition.liveness import find_live_tensors
@@ -149,7 +150,7 @@ class ResultTable:
                 raise CorruptDataError(f"the previous stage sent the unknown value {data[:3]}")
         return data
 
-    def encode_error(self, error: Exception) -> Any:
+    def encode_error(self, error: Exception, allows_placeholders: bool = True) -> Any:
         """Return `None` if `decode_error` would not give the class and the message of `error`."""
         names = [[base.__module__, base.__qualname__] for base in type(error).__mro__]
         arguments = [_ADDRESS.sub("0x", item) if type(item) is str else item for item in error.args]
@@ -157,7 +158,8 @@ class ResultTable:
         with contextlib.suppress(Exception):  # The class's `__new__` or `__str__` may raise.
             decoded = self.decode_error(data)
             messages = {_ADDRESS.sub("0x", str(item)) for item in (error, decoded)}
-            if type(decoded) is type(error) and len(messages) == 1:
+            has_placeholder = any(type(item) is AbsentObject for item in tree_leaves([decoded.args, vars(decoded)]))
+            if type(decoded) is type(error) and len(messages) == 1 and (allows_placeholders or not has_placeholder):
                 return data
         return None
 

@@ -8,12 +8,13 @@ state. If it is discarded, a later step that reads it first is refused.
 """
 
 import contextlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import torch
 
+from livestage.compute.guards.attribute_access import intercept_attributes, observe_attributes
 from livestage.compute.state.attribute_values import (
     DISCARDED,
     MAX_ATTRIBUTE_CHARACTERS,
@@ -49,11 +50,20 @@ class _TrackedObject(NamedTuple):
     reads: dict[str, Any]
     """Each attribute's value when it was first read."""
     overwritten_names: set[str]
-    """The attributes that were assigned before any read. Empty without `enable_write_tracking`."""
+    """The attributes that were assigned before any read."""
 
+    def record_read(self, name: str) -> None:
+        if name not in self.reads:
+            if (value := self.node.namespace.get(name, MISSING)) is DISCARDED:
+                raise InvalidInputError(
+                    f"{self.node.path}.{name} was read, but it is not part of the state, because the step "
+                    "that wrote it did not read it first; keep it in a buffer"
+                )
+            self.reads[name] = value
 
-_tracked_objects: dict[int, _TrackedObject] = {}
-"""By `id`, while model code runs."""
+    def record_write(self, name: str) -> None:
+        if name not in self.reads:
+            self.overwritten_names.add(name)
 
 
 @dataclass(frozen=True)
@@ -92,25 +102,11 @@ class AttributeState:
         self._tracked: dict[int, _TrackedObject] = {}
         for node in graph.nodes.values():
             if isinstance(node, NamespaceNode) and get_user_package(type(node.target)) is not None:
-                _intercept_reads(type(node.target))
+                intercept_attributes(type(node.target))
                 self._tracked[id(node.target)] = _TrackedObject(node, {}, set())
 
-    def enable_write_tracking(self) -> None:
-        """`compute_input_digests` needs this, because an assigned number can be identical to the old one."""
-        for tracked in self._tracked.values():
-            _intercept_writes(type(tracked.node.target))
-
-    @contextlib.contextmanager
-    def track_reads(self) -> Iterator[None]:
-        global _tracked_objects
-        previous, _tracked_objects = _tracked_objects, self._tracked
-        try:
-            yield
-        finally:
-            _tracked_objects = previous
-
-    def list_reads(self) -> list[tuple[Node, str]]:
-        return [(node, name) for node, reads, _ in self._tracked.values() for name in reads]
+    def track_reads(self) -> contextlib.AbstractContextManager[None]:
+        return observe_attributes(self._tracked)
 
     def describe_values(self, nodes: Iterable[Node]) -> dict[str, object]:
         """Return the changes in `nodes` in a form that compares equal until a value changes again."""
@@ -318,38 +314,3 @@ def _create_object_error(change: Change, action: str) -> InvalidInputError:
         f"a step {action} {change.path}, which another holder could not restore; "
         "create modules, parameters, hooks and other objects when the stage is built"
     )
-
-
-def _intercept_reads(owner_type: Any) -> None:
-    get_attribute = owner_type.__getattribute__
-    if getattr(get_attribute, "__module__", None) == __name__:
-        return
-
-    def get_tracked_attribute(owner: object, name: str) -> Any:
-        if (tracked := _tracked_objects.get(id(owner))) is not None and name not in tracked.reads:
-            node, reads, _ = tracked
-            if (value := node.namespace.get(name, MISSING)) is DISCARDED:
-                raise InvalidInputError(
-                    f"{node.path}.{name} was read, but it is not part of the state, because the step that "
-                    "wrote it did not read it first; keep it in a buffer"
-                )
-            reads[name] = value
-        return get_attribute(owner, name)
-
-    owner_type.__getattribute__ = get_tracked_attribute
-
-
-def _intercept_writes(owner_type: Any) -> None:
-    set_attribute = vars(owner_type).get("__setattr__")
-    if getattr(set_attribute, "__module__", None) == __name__:
-        return
-
-    def set_tracked_attribute(owner: Any, name: str, value: Any) -> None:
-        if (tracked := _tracked_objects.get(id(owner))) is not None and name not in tracked.reads:
-            tracked.overwritten_names.add(name)
-        if set_attribute is None:
-            super(owner_type, owner).__setattr__(name, value)
-        else:
-            set_attribute(owner, name, value)
-
-    owner_type.__setattr__ = set_tracked_attribute
