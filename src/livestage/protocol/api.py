@@ -74,6 +74,8 @@ class SubmitResponse(Struct, frozen=True):
 class ProducerResponse(Struct, frozen=True, omit_defaults=True):
     last_sequence: int
     """0 if the producer has no acknowledged batch."""
+    cursor: str | None = None
+    """That of batch `last_sequence`, if it has one."""
     predecessor_sequences: tuple[int, ...] = ()
     """Its last sequence number in each predecessor job, if `log resubmit` has stored them."""
     inherited_ranges: tuple[tuple[int, int], ...] = ()
@@ -155,7 +157,7 @@ class RollbackRequest(_Request, frozen=True):
     """Random, and the same in every request of one rollback."""
     previous_id: Count
     """`ClusterStatus.last_rollback_id`, so the request takes effect once and in order."""
-    revision: Count | None = None
+    revision: Count
     """The number of the revision that has loaded the state, and has accepted the retrained batches."""
     retrained_ranges: tuple[tuple[PositiveCount, PositiveCount], ...] = ()
     """The first and the last step of each, in ascending order."""

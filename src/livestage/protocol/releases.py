@@ -1,17 +1,13 @@
-"""Which release's arithmetic computed a committed step, where the log does not say.
-
-Release 5548648 changed the rounding of convolutions, and ac6e081 the seeds of a build, without a mark in the
-log. A job that an earlier release started can have steps of each. Only their digests tell them apart, so
-whoever repeats such a step tries the releases that can have committed it.
-"""
+"""The release whose arithmetic a step gets, and what the manifest of version 0.1 implies."""
 
 import enum
+from importlib import import_module
 
 import msgspec
 from msgspec import UNSET, UnsetType
 
 from livestage.protocol.job import JobManifest
-from livestage.protocol.records import LossMode, StepSpec
+from livestage.protocol.records import StepSpec
 
 
 class Release(enum.IntEnum):
@@ -58,8 +54,7 @@ def resolve_import_seeds(manifest: JobManifest) -> bool | UnsetType:
 
 def list_releases(initial: JobManifest, spec: StepSpec) -> list[Release]:
     """Return the releases that can have committed `spec`, and that compute it differently."""
-    # Release 5548648 introduced `training_mode` and revisions.
-    is_old_job = initial.config.training_mode is UNSET and not initial.config.has_compute_fixes
-    if not is_old_job or spec.full_plan.revision is not None or spec.loss_mode is LossMode.MICROBATCH_MEAN:
+    if not initial.config.needs_upgrade or spec.full_plan.revision is not None:
         return [Release.CURRENT]
-    return list(Release) if is_of_first_release(initial) else [Release.AC6E081, Release.CURRENT]
+    releases: list[Release] = import_module("livestage.legacy.releases").list_unmarked_releases(initial, spec)
+    return releases

@@ -1,7 +1,8 @@
 """The unsplit module's structure around one stage's parameters, for `create_optimizer`."""
 
 import weakref
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Sequence
+from typing import Any
 
 import torch
 from torch import nn
@@ -43,3 +44,19 @@ def create_outline(module: nn.Module, own_parameters: Container[nn.Parameter]) -
         return copies[id(original)]
 
     return copy_module(module)
+
+
+def merge_members(stages: Sequence[nn.Module], own: nn.Module | None) -> dict[str, dict[str, Any]]:
+    """Return the `_parameters`, `_buffers` and `_modules` of a module that has those of all `stages`."""
+    members: dict[str, dict[str, Any]] = {"_parameters": {}, "_buffers": {}, "_modules": {}}
+    for kind, items in members.items():
+        for stage in (*stages, *([] if own is None else [own])):
+            items.update(vars(stage)[kind])
+    for name in members["_modules"]:
+        parts = [part for stage in stages if (part := stage._modules.get(name)) is not None]
+        if len(parts) > 1:
+            own_part = None if own is None else own._modules.get(name)
+            merged = object.__new__(type(template := parts[-1] if own_part is None else own_part))
+            vars(merged).update(vars(template) | merge_members(parts, own_part))
+            members["_modules"][name] = merged
+    return members

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
@@ -17,13 +17,31 @@ _LISTING_METHODS = ("named_parameters", "named_buffers", "named_modules", "named
 class UnsplitView:
     """While it is active, the other stages' tensors in `root` are on the meta device."""
 
-    def __init__(self, stage: nn.Module, root: nn.Module, lists_other_stages: bool) -> None:
-        """Without `lists_other_stages`, `root.parameters()`, `root.modules()` and the like omit those."""
+    def __init__(
+        self,
+        stage: nn.Module,
+        root: nn.Module,
+        lists_other_stages: bool,
+        root_members: Mapping[str, object] = {},
+    ) -> None:
+        """Without `lists_other_stages`, `root.parameters()`, `root.modules()` and the like omit those.
+
+        `root_members` replace attributes of `root`, which is then the stage itself.
+        """
         self.root, self._stage = root, stage
         self._members: dict[tuple[nn.Module, str | None, str], object] = {}
         """By the module, the name of its dict or `None` for `vars`, and the key."""
         own_ids = set(map(id, (*stage.parameters(), *stage.buffers())))
         placeholders: dict[int, torch.Tensor] = {}
+        self._members |= {(root, None, name): value for name, value in root_members.items()}
+        with self._replace_members():
+            self._add_placeholders(own_ids, placeholders)
+        self.placeholders = [item for item in placeholders.values() if isinstance(item, nn.Parameter)]
+        if not lists_other_stages:
+            self._omit_other_stages(frozenset(own_ids | set(map(id, stage.modules()))))
+
+    def _add_placeholders(self, own_ids: set[int], placeholders: dict[int, torch.Tensor]) -> None:
+        root, stage = self.root, self._stage
         aliases = {
             (root.get_submodule(name.rpartition(".")[0]), name.rpartition(".")[2]): parameter
             for name, parameter in find_tied_parameters(stage).aliases.items()
@@ -41,8 +59,6 @@ class UnsplitView:
                         placeholder = _create_placeholder(tensor, is_parameter=kind != "_buffers")
                         placeholder = placeholders.setdefault(id(tensor), placeholder)
                         self._members[owner, kind, name] = aliases.get((owner, name), placeholder)
-        if not lists_other_stages:
-            self._omit_other_stages(frozenset(own_ids | set(map(id, stage.modules()))))
 
     def _omit_other_stages(self, own_ids: frozenset[int]) -> None:
         with self.activate_placeholders():
@@ -61,9 +77,16 @@ class UnsplitView:
 
     @contextlib.contextmanager
     def activate_placeholders(self) -> Iterator[None]:
+        stage = self._stage
+        with (
+            stage.share_buffers() if isinstance(stage, ModuleStage) else contextlib.nullcontext(),
+            self._replace_members(),
+        ):
+            yield
+
+    @contextlib.contextmanager
+    def _replace_members(self) -> Iterator[None]:
         with contextlib.ExitStack() as stack:
-            if isinstance(self._stage, ModuleStage):
-                stack.enter_context(self._stage.share_buffers())
             for (owner, kind, name), value in self._members.items():
                 members = vars(owner) if kind is None else getattr(owner, kind)
                 if name in members:

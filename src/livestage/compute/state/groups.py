@@ -1,5 +1,6 @@
 """Continues the values of parameter groups that steps have changed, such as a decayed rate."""
 
+import math
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
@@ -12,9 +13,11 @@ Group = dict[str, Any]
 
 SCHEDULER_KEY = "/scheduler"
 """Among the unscheduled keys: other code has changed the scheduler, or has added a group."""
-FAILED_SCHEDULER_KEY = "/failed"
-"""Among the unscheduled keys: a step of an empty optimizer's scheduler has raised an exception."""
 _MEMBER_KEYS = ("params", "param_names")
+
+
+def omit_members(group: Group) -> Group:
+    return {key: value for key, value in group.items() if key not in _MEMBER_KEYS}
 
 
 def find_changed_keys(first: Mapping[str, Any], second: Mapping[str, Any]) -> set[str]:
@@ -60,10 +63,12 @@ def merge_groups(
     old_groups: Sequence[Group],
     running_keys: Collection[str] | None,
     is_regrouped: bool,
+    other_indices: Collection[int] = (),
 ) -> set[str]:
     """Write the stored values of `running_keys`, by default of all, to `groups`. Return the written keys.
 
     `old_groups` and `new_groups` are as the two revisions built them. A value in which they differ is new.
+    The groups at `other_indices` have only other stages' parameters, so any similar group will do.
     """
     is_regrouped |= len(old_groups) != len(new_groups)
     if len(stored_groups) != len(old_groups) and (is_regrouped or len(groups) != len(stored_groups)):
@@ -80,7 +85,8 @@ def merge_groups(
             merge_group(merged, new, set(map(repr, changed_keys := find_changed_keys(old, new))))
             keys -= changed_keys - find_changed_keys(merged, new)
             results.append({key: merged[key] for key in keys & merged.keys()})
-        if keys := {key for other in results[1:] for key in find_changed_keys(results[0], other)}:
+        others = [] if index in other_indices else results[1:]
+        if keys := {key for other in others for key in _find_conflicts(results[0], other)}:
             raise InvalidInputError(
                 f"the optimizer's group value {min(keys)!r} differs between the stages or groups of the "
                 "stored state; keep the split and the groups, or start from a weights-only export"
@@ -90,6 +96,17 @@ def merge_groups(
                 _write_value(group, key, value)
                 written_keys.add(key)
     return written_keys
+
+
+def _find_conflicts(first: Group, second: Group) -> set[str]:
+    """Rates that were scaled from different groups can differ by rounding."""
+    return {
+        key
+        for key in find_changed_keys(first, second)
+        if not (
+            type(first.get(key)) is type(second.get(key)) is float and math.isclose(first[key], second[key])
+        )
+    }
 
 
 def _find_similar_groups(group: Group, candidates: Sequence[Group]) -> list[int]:

@@ -9,8 +9,8 @@ from livestage.compute.state.baseline import Baseline
 from livestage.compute.state.groups import find_changed_keys
 from livestage.compute.state.images import ImageBuffer
 from livestage.compute.state.optimizer import StageOptimizer
-from livestage.compute.state.reconfiguration import HYPERPARAMETERS, select_running_values
 from livestage.compute.state.values import decode_values, encode_values
+from livestage.legacy.state.reconfiguration import HYPERPARAMETERS, select_running_values
 from livestage.storage.state_layout import TensorKind
 
 _WRAPPED_SETTINGS = ("weight_decay", "momentum", "betas", "eps")
@@ -19,7 +19,9 @@ _SCHEDULER_COUNTERS = {"_step_count": 1, "last_epoch": 0}
 """With their values after `LRScheduler.__init__`."""
 
 
-def estimate_baseline(new: Baseline, optimizer: StageOptimizer, values: dict[str, Any]) -> Baseline:
+def estimate_baseline(
+    new: Baseline, optimizer: StageOptimizer, values: dict[str, Any], keeps_reduced_rates: bool
+) -> Baseline:
     """Assume that the old build differed from `new` in its hyperparameters, and in nothing else."""
 
     def estimate_values(owner: object, new_values: dict[str, Any], stored: dict[str, Any]) -> dict[str, Any]:
@@ -33,6 +35,10 @@ def estimate_baseline(new: Baseline, optimizer: StageOptimizer, values: dict[str
         settings["groups"] = [
             estimate_values(optimizer.optimizer, group, stored)
             for group, stored in zip(settings["groups"], values["groups"], strict=True)
+        ]
+    elif keeps_reduced_rates:
+        settings["groups"] = [
+            group | {"lr": group.get("initial_lr", group["lr"])} for group in values["groups"]
         ]
     else:
         settings["groups"] = values["groups"]

@@ -5,8 +5,8 @@ from typing import Any
 
 from torch.optim.lr_scheduler import LambdaLR, ReduceLROnPlateau
 
-from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.values import decode_values, encode_values
+from livestage.legacy.state.optimizer import LegacyStageOptimizer
 from livestage.protocol.errors import InvalidInputError
 
 HYPERPARAMETERS = frozenset(
@@ -19,7 +19,7 @@ HYPERPARAMETERS = frozenset(
 
 
 class Reconfiguration:
-    def __init__(self, optimizer: StageOptimizer) -> None:
+    def __init__(self, optimizer: LegacyStageOptimizer) -> None:
         """`optimizer` is newly built."""
         self._optimizer = optimizer
         self._initial_values = encode_values(optimizer.get_values())
