@@ -6,7 +6,7 @@ from torch import nn
 
 from livestage.compute.model import ModuleModel
 from tests.compute import composed, hazards, models, modules, process_state
-from tests.compute.components import LENGTH, WIDTH, Dense
+from tests.compute.components import WIDTH, Dense
 
 
 class RowWeighted:
@@ -93,7 +93,8 @@ class StatefulLayer(Dense):
             self.linear.bias.register_hook(torch.sign)
 
     def forward(self, values):
-        match self.action if values.max() >= self.threshold else None:
+        # The audit cannot see a value that is formatted, so only the effect of `action` can break a rule.
+        match self.action if float(f"{values.max():f}") >= self.threshold else None:
             case "count_rows":
                 self.row_count += len(values)
             case "store_rows":
@@ -128,11 +129,6 @@ class StatefulLayer(Dense):
                 self.total.clamp_(min=len(values))
             case "random_walk":
                 self.total += torch.rand(len(values))[-1]
-            case "cache_with_flag":
-                if not self.total:
-                    self.table = torch.ones(WIDTH)
-                    self.total.fill_(1)
-                values = values * self.table
             case "store_mean":
                 self.total.copy_(values.mean().detach())
             case "initialize":
@@ -153,6 +149,9 @@ class StatefulLayer(Dense):
 
 
 class Stateful(Composed):
+    allows_microbatch_effects = True
+    scratch_attributes = ("table",)
+
     def __init__(self, action, threshold=0.0):
         super().__init__()
         self.action, self.threshold = action, threshold
@@ -166,10 +165,8 @@ class Stateful(Composed):
         return super().create_optimizer(module)
 
 
-class NormalizedStateful(Stateful):
-    def build_unsplit(self):
-        layers = nn.Sequential(StatefulLayer(self.action, self.threshold), nn.BatchNorm1d(LENGTH))
-        return nn.Sequential(layers, nn.Identity(), nn.Identity())
+class AuditedStateful(Stateful):
+    allows_microbatch_effects = False
 
 
 class SignCounter(Dense):
@@ -194,6 +191,8 @@ class CountingSigns(Composed):
 
 
 class TiedAverages(Composed):
+    allows_microbatch_effects = True
+
     def build_unsplit(self):
         layers = [StatefulLayer("count_and_average", 0.0) for _ in range(3)]
         layers[2].linear.weight = layers[0].linear.weight

@@ -38,19 +38,48 @@ def test_random_model_is_compared_and_accepted(model):
     assert len(build_manifest(create_job(model, split_point="1")).stages) == 2
 
 
+class FalselyDeclaredLayer(Dense):
+    """Hands a value to the next layer, in an object that the model declares as scratch."""
+
+    def __init__(self, channel, is_gradient):
+        super().__init__()
+        self.channel, self.is_gradient = channel, is_gradient
+
+    def forward(self, values):
+        previous = self.channel.pop() if self.channel else values.detach()
+        self.channel.append(hidden := super().forward(values))
+        if not values.requires_grad:
+            return hidden
+        self.channel.clear()
+        return hidden + (previous - previous.detach() if self.is_gradient else previous.grad_fn is not None)
+
+
+class StageDependent(models.Sequence):
+    scratch_attributes = ("channel",)
+
+    def __init__(self, is_gradient):
+        super().__init__()
+        self.is_gradient = is_gradient
+
+    def build_unsplit(self):
+        channel = []
+        return nn.Sequential(*(FalselyDeclaredLayer(channel, self.is_gradient) for _ in range(2)))
+
+
 @pytest.mark.parametrize(
     ("job", "message"),
     [
-        (create_job(module_class="Memory"), "step 2.*the loss.*attribute"),
-        (create_job(module_class="NodeHook"), "stage 1: a hook changes the gradient"),
-        (create_job(module_class="WholeGradientClamp"), "step 1.*gradient of 'first.linear.weight'.*hook"),
-        (create_job(models.GlobalNorm), "step 1.*new value of 'first.linear.weight'.*optimizer"),
+        (create_job(module_class="Memory"), r"rule 'state'.* changes module\.memory"),
+        (create_job(module_class="NodeHook"), "stage 1: contract rule 'hooks'"),
+        (create_job(StageDependent, is_gradient=False), "step 1.*the loss"),
+        (create_job(StageDependent, is_gradient=True), "step 1.*gradient of '0.linear.weight'"),
+        (create_job(models.GlobalNorm), "rule 'update'"),
     ],
 )
 def test_new_job_and_update_are_refused_with_the_cause(job, message):
     with pytest.raises(InvalidInputError, match=message):
         build_manifest(job)
-    current = build_manifest(create_job())
+    current = build_manifest(create_job() if job.split_points else create_job(NoisySequence))
     with pytest.raises(InvalidInputError, match=message):
         build_revised_manifest(current, job)
 
@@ -64,13 +93,17 @@ def paging(monkeypatch):
 
 
 def test_large_model_with_a_wrong_gradient_is_refused(paging):
-    with pytest.raises(InvalidInputError, match=r"gradient of 'first\.linear\.weight'"):
-        build_manifest(create_job(module_class="WholeGradientClamp"))
+    with pytest.raises(InvalidInputError, match=r"gradient of '0\.linear\.weight'"):
+        build_manifest(create_job(StageDependent, is_gradient=True))
+
+
+class DeclaredGlobalNorm(models.GlobalNorm):
+    is_update_stage_local = True
 
 
 def test_large_model_with_a_wrong_update_is_refused(paging):
     with pytest.raises(InvalidInputError, match=r"new value of 'first\.linear\.weight'"):
-        build_manifest(create_job(models.GlobalNorm))
+        build_manifest(create_job(DeclaredGlobalNorm))
 
 
 class WideModule(models.Split):
@@ -118,27 +151,6 @@ class SplitOnly(models.Sequence):
 def test_model_that_fails_unsplit_is_refused():
     with pytest.raises(InvalidInputError, match=r"cannot be compared.*the layers are in one process"):
         build_manifest(create_job(SplitOnly))
-
-
-class StageOptimizerModel(models.Sequence):
-    """Its `create_optimizer` works only for a stage."""
-
-    def __init__(self, shares_statistics):
-        super().__init__()
-        self.unsplit = models.SharedStatistics if shares_statistics else NoisySequence
-
-    def build_unsplit(self):
-        return self.unsplit.build_unsplit(self)
-
-    def create_optimizer(self, module):
-        (layer,) = module.children()
-        return torch.optim.SGD(layer.parameters(), lr=0.1)
-
-
-def test_passes_are_compared_without_an_unsplit_optimizer():
-    build_manifest(create_job(StageOptimizerModel, shares_statistics=False))
-    with pytest.raises(InvalidInputError, match="the loss"):
-        build_manifest(create_job(StageOptimizerModel, shares_statistics=True))
 
 
 class MaskedLayer(Dense):

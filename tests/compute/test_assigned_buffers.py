@@ -5,6 +5,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
+from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
 from tests.known_bugs import split_models as models
@@ -15,10 +16,10 @@ class PreviousBuffer(Dense):
     def __init__(self):
         super().__init__()
         self.register_buffer("scale", torch.ones(()))
-        self.initial, self.previous = [(self.scale,)], self.scale
+        self.previous = self.scale
 
     def forward(self, values):
-        scale = self.initial[0][0] + self.previous - self.scale
+        scale = self.previous - self.scale
         self.previous, self.scale = self.scale, self.scale * 0.5
         return super().forward(values * scale)
 
@@ -29,16 +30,19 @@ class Shifting(models.Sequence):
 
 
 @pytest.mark.parametrize(
-    "job",
+    ("job", "message"),
     [
-        create_job(Shifting),
-        create_job(models.AliasedHistory),
-        create_job(module_class="WithFirst", layer="ReassignedFrequency"),
+        (create_job(Shifting), r"reads module\.0\.previous before"),
+        (create_job(models.AliasedHistory), r"compute_loss changes model\.epochs"),
+        (
+            create_job(module_class="WithFirst", layer="ReassignedFrequency"),
+            r"buffer module\.first\.frequency",
+        ),
     ],
 )
-def test_references_keep_their_objects_across_restarts(tmp_path, job):
-    assert_equals_unsplit(pipeline := start_pipeline(job), BATCHES, tmp_path)
-    assert_restarts_keep_the_bits(pipeline.job, BATCHES[:4], tmp_path)
+def test_state_outside_persistent_buffers_is_refused(tmp_path, job, message):
+    with pytest.raises(InvalidInputError, match=message):
+        assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
 
 
 @pytest.mark.parametrize("is_full_state", [False, True])

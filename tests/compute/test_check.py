@@ -78,6 +78,8 @@ class SortingLayer(components.Dense):
 
 
 class SortingModel(composed.Composed):
+    allows_microbatch_effects = True
+
     def build_stage(self, stage, stage_count):
         return SortingLayer()
 

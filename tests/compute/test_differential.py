@@ -29,7 +29,7 @@ BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([10, 1
 SINGLE_MICROBATCH_LAYERS = {
     *("BalancingLoss", "InjectingHook", "NormalizingHook", "InnerBackward"),
     *("AveragedTeacher", "ClampedWeights", "RenormalizedEmbedding"),
-    *("Counter", "RunningStatistics", "ClosureCounter", "OwnGenerators"),
+    *("Counter", "RunningStatistics", "ScaledGradient", "InPlaceHook", "FixedPoint"),
 }
 
 

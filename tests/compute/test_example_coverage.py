@@ -7,7 +7,6 @@ import pytest
 import torch
 from torch import nn
 
-from livestage.compute.check.job_check import profile_job
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
@@ -74,12 +73,15 @@ def create_masked_batch(seed):
     return batch
 
 
-@parametrize_trigger("the example batch has no masked value")
+@pytest.mark.parametrize("is_example_masked", [False, True])
 @pytest.mark.parametrize("kind", ["weight", "imputation"])
-def test_effect_of_masked_values_causes_a_warning_or_trains(tmp_path, kind, has_trigger):
-    job = create_job(MaskedValues, 4, 2, kind=kind, is_example_masked=not has_trigger)
-    if profile_job(job).microbatch_effect is None:
-        assert_equals_unsplit(start_pipeline(job), [create_masked_batch(1)], tmp_path)
+def test_effect_of_masked_values_is_refused_with_shards(kind, is_example_masked):
+    job = create_job(MaskedValues, 4, 2, kind=kind, is_example_masked=is_example_masked)
+    message = (
+        "compute_loss_weight gives" if kind == "weight" else "sum in ImputingLayer.forward .* combines rows"
+    )
+    with pytest.raises(InvalidInputError, match=message):
+        start_pipeline(job).run_step(create_masked_batch(1))
 
 
 class OptimizerPair:

@@ -1,6 +1,5 @@
 """What a call in a split module's `forward` does besides returning: it writes to an array, or raises."""
 
-import contextlib
 import sys
 import time
 import types

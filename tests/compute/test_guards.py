@@ -16,14 +16,14 @@ UNSPLITTABLE_ACTIONS = {
 REFUSED_ACTIONS = {
     "resize": r"parameter '0.frozen' changed from torch.float32 \[6\]",
     "unfreeze": "parameter '0.frozen' has a gradient, but no optimizer state",
-    "global": "hazards.total_call_count, which another holder could not restore",
-    "global_dict": "hazards.CALL_COUNTS, which",
-    "class": "hazards.TriggeredLayer.class_call_count, which",
-    "module": "a new Identity in stage.0._modules",
-    "parameter": "a new Parameter in stage.0._parameters",
-    "parameter_hook": "gradient hook of parameter '0.linear.bias'",
-    "module_hook": "stage.0.linear._forward_hooks",
-    "grow": "stage.0.history has grown",
+    "global": r"changes \S+hazards.total_call_count, which forward \(hazards.py:\d+\)",
+    "global_dict": r"changes \S+hazards.CALL_COUNTS, which",
+    "class": "changes .*class_call_count, which",
+    "module": "changes module.0._modules",
+    "parameter": "changes module.0._parameters",
+    "parameter_hook": r"TriggeredLayer.forward \(hazards.py:\d+\) registers a hook",
+    "module_hook": "registers a hook",
+    "grow": "changes module.0.history",
 }
 
 
@@ -59,17 +59,14 @@ def test_check_names_why_a_model_gets_one_microbatch(action, message):
 def test_reading_a_discarded_attribute_is_refused():
     pipeline = start_pipeline(create_job(LateReader))
     pipeline.run_step(create_batch(0))
-    with pytest.raises(
-        InvalidInputError, match=r"stage\.0\.hidden was read, but it is not part of the state"
-    ):
+    with pytest.raises(InvalidInputError, match=r"reads module\.0\.hidden before the pass writes it"):
         pipeline.run_step(create_triggering_batch(0))
 
 
-def test_unbounded_list_is_refused_only_when_it_is_read(tmp_path):
+def test_declared_history_does_not_grow_the_state(tmp_path):
     pipeline, batches = start_pipeline(create_job(LossHistory)), [create_batch(seed) for seed in range(4)]
     assert_restarts_keep_the_bits(pipeline.job, batches, tmp_path)
     for batch in batches:
         pipeline.run_step(batch)
     assert pipeline.executors[-1].capture().descriptor.size < 10_000
-    with pytest.raises(InvalidInputError, match=r"model\.losses has grown"):
-        pipeline.run_step(create_triggering_batch(0))
+    assert pipeline.executors[-1].built.model.losses == []

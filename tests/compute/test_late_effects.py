@@ -387,7 +387,9 @@ class StoredModule(Base):
 
 @pytest.mark.parametrize("kind", ["attribute", "weights", "functions", "boundaries"])
 def test_term_of_the_stored_module_is_refused(kind):
-    message = r"changes module\.0\.penalty" if kind == "attribute" else "uses a parameter through a stored module"
+    message = (
+        r"changes module\.0\.penalty" if kind == "attribute" else "uses a parameter through a stored module"
+    )
     with pytest.raises(InvalidInputError, match=message):
         build_manifest(create_job(StoredModule, kind=kind))
 

@@ -1,6 +1,5 @@
 """Sharded steps equal the unsplit model or are refused, and their bits do not depend on the holder."""
 
-import contextlib
 import math
 import random
 
@@ -26,8 +25,8 @@ from tests.compute.hazards import TRIGGER_VALUE, create_triggering_batch
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import update_pipeline
 from tests.compute.sharded import (
+    AuditedStateful,
     CountingSigns,
-    NormalizedStateful,
     ProcessModel,
     ProcessModule,
     Regressor,
@@ -45,16 +44,15 @@ REFUSED_LAYERS = {
     **dict.fromkeys(
         ["BalancingLoss", "InjectingHook", "NormalizingHook", "InnerBackward"], "microbatch_count"
     ),
-    **dict.fromkeys(["Counter", "ClosureCounter", "RunningStatistics", "OwnGenerators"], "attribute stage"),
+    **dict.fromkeys(["ScaledGradient", "InPlaceHook", "FixedPoint"], "gets the gradient of one microbatch"),
+    **dict.fromkeys(["Counter", "RunningStatistics"], "rule 'rows'"),
     **dict.fromkeys(["AveragedTeacher", "ClampedWeights", "RenormalizedEmbedding"], "writes parameter"),
-    "Caches": "GLOBAL_MASKS",
 }
 
 
 @pytest.mark.parametrize("layer", [*components.LAYERS, *components.LAYER_PAIRS])
 def test_each_layer_equals_the_unsplit_model_or_is_refused(tmp_path, layer):
     job = create_job(layers=[layer], max_gradient_norm=0.5)
-    components.GLOBAL_MASKS.clear()
     if layer in REFUSED_LAYERS:
         with pytest.raises(InvalidInputError, match=f"{REFUSED_LAYERS[layer]}.*data_parallel_size = 1"):
             build_manifest(job)
@@ -89,6 +87,7 @@ def test_last_stage_runs_a_backward_pass_early_only_for_large_outputs(
 ):
     monkeypatch.setattr(passes, "MAX_RETAINED_OUTPUT_BYTES", limit)
     pipeline = start_pipeline(create_job(shard_count=2, stage_count=1))
+    pipeline.executors[0].is_replaying = True  # Otherwise the row audit adds a forward pass.
     order, original = [], passes.StepPasses.run_model_code
 
     def record_phase(self, phase, index=0):
@@ -167,14 +166,7 @@ def test_attribute_that_each_pass_assigns_before_reading_may_differ_between_shar
     assert_equals_unsplit(start_pipeline(create_job(Stateful, 2, action="store_rows")), batches, tmp_path)
 
 
-def test_sum_omits_the_arrays_of_unchanged_attributes():
-    pipeline, table = LocalPipeline(create_job(Stateful, action="cache")), torch.arange(components.WIDTH)
-    for is_new in (True, False):
-        pipeline.run_step(BATCHES[0])
-        assert ((table / components.WIDTH).numpy().tobytes() in bytes(pipeline.sums[0][0])) == is_new
-
-
-def test_cache_attribute_is_carried_with_a_write_only_attribute(tmp_path):
+def test_scratch_cache_trains_beside_a_write_only_attribute(tmp_path):
     job = create_job(Stateful, action="cache", microbatch_count=3)
     assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
     assert_bits_independent_of_holder(job, BATCHES)
@@ -196,14 +188,12 @@ def test_non_finite_gradient_or_buffer_skips_the_update(action, value, gradient_
 
 
 REFUSALS = [
-    (Stateful, "count_rows", "attribute stage.0.row_count.* depends on the rows"),
     (Stateful, "hook", "'0.linear.bias' has a gradient hook"),
     (Stateful, "clamp", "writes parameter '0.linear.bias'"),
     (Stateful, "sparse", "sparse gradient for SparseAdam"),
     (Triggered, "inject", "injects a gradient"),
     (Triggered, "unfreeze", "'0.frozen' was built with requires_grad=False"),
     (ProcessModel, "time.time", r"reads time.time\(\)"),
-    (ProcessModel, "cache_table", "fills the global cache"),
 ]
 
 
@@ -223,21 +213,20 @@ def test_global_cache_is_refused_again_after_a_load():
     process_state.STATISTICS.clear()
     pipeline = LocalPipeline(create_job(ProcessModel, action="cache_input_mean"))
     for _ in range(2):
-        with pytest.raises(InvalidInputError, match="fills the global cache"):
+        with pytest.raises(InvalidInputError, match=r"changes \S+STATISTICS"):
             pipeline.run_step(create_triggering_batch(9))
         for executor in pipeline.executors:
             executor.load(executor.capture())
 
 
 def test_trial_refuses_a_global_cache_that_splitting_the_module_has_filled():
-    process_state.TABLES.clear()
-    with pytest.raises(InvalidInputError, match="fills the global cache"):
-        build_manifest(create_job(ProcessModule, stage_count=2, action="cache_table", threshold=0))
+    with pytest.raises(InvalidInputError, match=r"changes \S+class_tables"):
+        build_manifest(create_job(ProcessModule, stage_count=2, action="cache_weights", threshold=0))
 
 
-def test_trial_refuses_a_buffer_that_accumulates_rows():
-    with pytest.raises(InvalidInputError, match=r"buffer '0\.total' of stage 0 depends on the rows"):
-        build_manifest(create_job(Stateful, action="sum_rows"))
+def test_counter_of_rows_in_an_attribute_is_refused():
+    with pytest.raises(InvalidInputError, match=r"reads module\.0\.row_count before the pass writes it"):
+        build_manifest(create_job(Stateful, action="count_rows"))
 
 
 def train_total(directory, action, shard_count, batch):
@@ -255,76 +244,35 @@ def create_rising_batch():
 
 
 @pytest.mark.parametrize("rows", [slice(None), slice(-1, None)], ids=["all_shards", "last_row"])
-@pytest.mark.parametrize("action", ["sum_rows", "maximum", "minimum", "count_outliers", "add_row_count"])
-def test_accumulating_buffer_that_only_a_later_batch_changes_is_refused(tmp_path, action, rows):
-    batch = create_batch(0, 9)
+@pytest.mark.parametrize(
+    "action", ["sum_rows", "maximum", "minimum", "count_outliers", "add_row_count", "set_flag", "count_calls"]
+)
+def test_buffer_that_only_a_later_batch_changes_is_refused(action, rows):
+    pipeline = LocalPipeline(create_job(AuditedStateful, action=action, threshold=TRIGGER_VALUE))
+    pipeline.run_step(batch := create_batch(0, 9))
     batch["features"][rows] = create_rising_batch()["features"][rows]
     with pytest.raises(
-        InvalidInputError, match=r"buffer '0\.(total|minimum)' of stage 0 depends on the rows"
+        InvalidInputError, match=r"each microbatch writes the buffer module\.0\.(total|minimum)"
     ):
-        train_total(tmp_path, action, 3, batch)
+        pipeline.run_step(batch)
 
 
-def create_rare_batch():
-    batch = create_batch(0, 9)
-    batch["features"][-1, 0, 0] = TRIGGER_VALUE
-    return batch
-
-
-@pytest.mark.parametrize("action", ["count_calls", "set_flag", "count_and_average"])
-def test_count_of_rare_calls_has_all_shards(tmp_path, action):
-    assert train_total(tmp_path, action, 3, create_rare_batch()) == 1
-
-
-def test_flag_of_another_shard_keeps_the_cache_that_it_marks(tmp_path):
-    job = create_job(Stateful, action="cache_with_flag", threshold=TRIGGER_VALUE)
-    assert_equals_unsplit(LocalPipeline(job), [create_rare_batch(), create_rare_batch()], tmp_path)
-
-
-def test_normalization_statistics_are_those_of_shard_0_beside_a_rare_flag(tmp_path):
-    weights = []
-    for action in ("set_flag", "none"):
-        pipeline = LocalPipeline(create_job(NormalizedStateful, action=action, threshold=TRIGGER_VALUE))
-        pipeline.run_step(create_rare_batch())
-        weights.append({name: value.clone() for name, value in pipeline.load_weights(tmp_path).items()})
-    assert [name for name, value in weights[0].items() if not value.equal(weights[1][name])] == ["0.0.total"]
-
-
-@pytest.mark.parametrize("stage", range(3))
-def test_sum_that_is_independent_of_the_input_scale_is_refused(stage):
-    with pytest.raises(InvalidInputError, match=f"total' of stage {stage} depends on the rows"):
-        LocalPipeline(create_job(CountingSigns, stage=stage)).run_step(create_batch(0, 9))
-
-
-def test_sum_that_a_snapshot_has_changed_is_refused(tmp_path):
-    weights = LocalPipeline(job := create_job(CountingSigns, stage=1)).load_weights(tmp_path)
-    safetensors.torch.save_file(weights | {"1.total": torch.tensor(10**9)}, path := tmp_path / "initial")
-    with pytest.raises(InvalidInputError, match="total' of stage 1 depends on the rows"):
-        build_manifest(replace(job, initial_snapshot=str(path)))
-
-
-@pytest.mark.parametrize(
-    "action",
-    [
-        "add_row_count",
-        pytest.param(
-            "sum_rows",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it changes as an average does"
-            ),
-        ),
-    ],
-)
-def test_rare_sum_that_a_snapshot_has_changed_has_all_shards_or_is_refused(tmp_path, action):
-    job = create_job(Stateful, action=action, threshold=TRIGGER_VALUE)
+def test_rare_sum_that_a_snapshot_has_changed_is_refused(tmp_path):
+    job = create_job(AuditedStateful, action="sum_rows", threshold=TRIGGER_VALUE)
     weights = LocalPipeline(job).load_weights(tmp_path)
     safetensors.torch.save_file(weights | {"0.total": torch.tensor(100.0)}, path := tmp_path / "initial")
     pipeline = LocalPipeline(replace(job, initial_snapshot=str(path)))
     pipeline.run_step(create_batch(0, 9))
-    with contextlib.suppress(InvalidInputError):
-        pipeline.run_step(batch := create_rising_batch())
-        increment = 9 if action == "add_row_count" else abs(batch["features"]).sum()
-        assert pipeline.load_weights(tmp_path)["0.total"].item() == pytest.approx(100 + increment, rel=1e-6)
+    with pytest.raises(InvalidInputError, match=r"each microbatch writes the buffer module\.0\.total"):
+        pipeline.run_step(create_rising_batch())
+
+
+@pytest.mark.parametrize("stage", range(3))
+def test_trial_refuses_a_sum_that_the_example_batch_leaves_unchanged(stage):
+    with pytest.raises(
+        InvalidInputError, match=f"stage {stage}: contract rule 'rows': .*SignCounter.forward"
+    ):
+        build_manifest(create_job(CountingSigns, stage=stage))
 
 
 def test_upgraded_job_continues_with_the_row_count_of_shard_0(tmp_path):
@@ -338,15 +286,15 @@ def test_upgraded_job_continues_with_the_row_count_of_shard_0(tmp_path):
 
 
 @pytest.mark.parametrize("boundary_bits", [32, 8])
-def test_search_for_accumulators_changes_no_bit(boundary_bits):
+def test_replay_of_tied_layers_with_averages_has_the_same_bits(boundary_bits):
     job = create_job(TiedAverages, boundary_bits=boundary_bits)
-    searching, replaying = LocalPipeline(job), LocalPipeline(job)
+    training, replaying = LocalPipeline(job), LocalPipeline(job)
     for executor in replaying.executors:
         executor.is_replaying = True
     for batch in BATCHES[:2]:
-        searching.run_step(batch)
+        training.run_step(batch)
         replaying.run_step(batch)
-        assert searching.results == replaying.results
+        assert training.results == replaying.results
 
 
 def test_loss_keeps_its_weights_in_a_stage_with_a_buffer(tmp_path):

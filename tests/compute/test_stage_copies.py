@@ -1,6 +1,5 @@
 """Each stage has its own copy of a module's Python objects, and of the process's caches."""
 
-import contextlib
 import functools
 import logging
 import time
@@ -15,7 +14,6 @@ from torch import nn
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import BatchRecord
-from livestage.protocol.releases import Release, select_release
 from livestage.protocol.schedule import plan_step
 from tests.compute.components import WIDTH, Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline

@@ -22,9 +22,8 @@ from tests.compute.test_transformers import LANGUAGE_JOB
 
 BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([12, 3, 9])]
 LAYERS_WITHOUT_REFERENCE = {
-    *("FixedPoint", "InPlaceHook", "InjectingHook", "InnerBackward"),  # They raise under `no_grad`.
-    *("Counter", "ClosureCounter", "RunningStatistics"),  # Their attributes are not among the weights.
-    *("LayerDrop", "OwnGenerators", "StatelessBatchNorm"),  # Random or mixing rows, in evaluation mode too.
+    *("FixedPoint", "InnerBackward"),  # They raise under `no_grad`.
+    *("LayerDrop", "StatelessBatchNorm"),  # Random or mixing rows, in evaluation mode too.
 }
 LAYERS = {
     *components.LAYERS,

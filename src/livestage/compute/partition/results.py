@@ -158,8 +158,14 @@ class ResultTable:
         with contextlib.suppress(Exception):  # The class's `__new__` or `__str__` may raise.
             decoded = self.decode_error(data)
             messages = {_ADDRESS.sub("0x", str(item)) for item in (error, decoded)}
-            has_placeholder = any(type(item) is AbsentObject for item in tree_leaves([decoded.args, vars(decoded)]))
-            if type(decoded) is type(error) and len(messages) == 1 and (allows_placeholders or not has_placeholder):
+            has_placeholder = any(
+                type(item) is AbsentObject for item in tree_leaves([decoded.args, vars(decoded)])
+            )
+            if (
+                type(decoded) is type(error)
+                and len(messages) == 1
+                and (allows_placeholders or not has_placeholder)
+            ):
                 return data
         return None
 
