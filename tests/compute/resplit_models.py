@@ -8,11 +8,15 @@ from tests.compute.composed import Composed
 
 class CountingModel(Composed):
     source_modules = (__name__, *Composed.source_modules)
-    step_count = 0
+
+    def __init__(self):
+        super().__init__()
+        self.counter = nn.Module()
+        self.counter.register_buffer("step_count", torch.tensor(0))
 
     def compute_loss(self, output, batch):
-        self.step_count += 1
-        return super().compute_loss(output, batch) / self.step_count
+        self.counter.step_count += 1
+        return super().compute_loss(output, batch) / self.counter.step_count.clone()
 
 
 class ScaledSGD(torch.optim.SGD):
@@ -54,6 +58,8 @@ class NormalizedSGD(torch.optim.Optimizer):
 
 
 class GroupStatisticModel(Composed):
+    is_update_stage_local = True
+
     def create_optimizer(self, module):
         return NormalizedSGD(module.parameters(), lr=0.1)
 

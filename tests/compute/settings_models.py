@@ -1,7 +1,5 @@
 """Models whose options are settings of optimizers, schedulers and layers that also keep running values."""
 
-import collections
-import dataclasses
 import random
 
 import torch
@@ -11,6 +9,7 @@ from torch.optim import lr_scheduler, swa_utils
 from livestage.compute.model import PipelineModel, split_sequential
 from tests.compute.components import WIDTH
 from tests.compute.composed import create_batch
+
 
 class DecayingSGD(torch.optim.SGD):
     def step(self):

@@ -1,5 +1,6 @@
 """A holder that kept running and one that loaded the state compute the same bits."""
 
+import collections
 import numpy as np
 import pytest
 import torch
@@ -35,6 +36,9 @@ def test_state_is_stored_exactly(tmp_path, optimizer, scheduler):
     assert_restarts_keep_the_bits(pipeline.job, BATCHES, tmp_path)
 
 
+Statistics = collections.namedtuple("Statistics", ["count"])
+
+
 class Unstorable(Configured):
     def create_optimizer(self, module):
         optimizer, kind = super().create_optimizer(module), self.options["kind"]
@@ -46,7 +50,7 @@ class Unstorable(Configured):
             elif kind == "key":
                 optimizer.state[parameter][0.5] = 1
             else:
-                optimizer.state[parameter]["statistics"] = self.statistics
+                optimizer.state[parameter]["statistics"] = Statistics(1)
 
         optimizer.register_step_post_hook(write_state)
         return optimizer
@@ -131,14 +135,16 @@ class Allocating(nn.Module):
         return hidden
 
 
-GARBAGE_VALUES = iter(range(1000))
+
+
+_GARBAGE_VALUES = list(range(1000))
 
 
 class Uninitialized(Configured):
     def build_unsplit(self):
         module = super().build_unsplit().append(Allocating(self.options["allocation"]))
         module[0].register_buffer("loaded", torch.FloatTensor(1 << 19))
-        module[0].loaded.numpy()[:] = next(GARBAGE_VALUES)
+        module[0].loaded.numpy()[:] = _GARBAGE_VALUES.pop()
         return module
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.model import split_sequential
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import LegacyRevision
+from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from tests.compute.components import Dense
 from tests.compute.composed import assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
@@ -86,14 +86,11 @@ class DecayingModel(Model):
         )
 
 
-_OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the frozen stage counts no step")
-
-
 @pytest.mark.parametrize(
     "kind",
     [
         *("plain", "wrapper", "filtered", "late_norm", "own_split"),
-        *(pytest.param(kind, marks=_OPEN_BUG) for kind in ("early_norm", "upgrade")),
+        *("early_norm", "upgrade"),
     ],
 )
 def test_unfrozen_stage_continues_the_schedule_of_its_optimizer(tmp_path, kind):
@@ -181,16 +178,13 @@ class FilteredOwnSplitAdamModel(FilteredAdamModel, OwnSplitAdamModel):
     pass
 
 
-_NO_OPTIMIZER = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the stage has no optimizer")
-
-
 @pytest.mark.parametrize(
     ("model", "is_legacy"),
     [
         (OwnSplitAdamModel, False),
         (OwnSplitAdamModel, True),
         (FilteredOwnSplitAdamModel, False),
-        pytest.param(FilteredOwnSplitAdamModel, True, marks=_NO_OPTIMIZER),
+        (FilteredOwnSplitAdamModel, True),
     ],
 )
 def test_update_freezes_a_whole_stage(tmp_path, model, is_legacy):
@@ -218,7 +212,7 @@ class GroupCountingSGD(GroupDecayingSGD):
 
 
 class GroupedModel(Model):
-    """Stage 0 of 2 or 3 has only the first layer. Frozen, it has one empty group with the default values."""
+    """Stage 0 of 2 or 3 has only the first layer. With `compute_version` 2, it had one empty group."""
 
     def build_stage(self, stage, stage_count):
         layers = torch.nn.Sequential(Dense().requires_grad_(not self.options["is_frozen"]), Dense(), Dense())
@@ -268,9 +262,9 @@ SCHEDULERS = {
 }
 
 
-def start_grouped_runs(directory, kind):
+def start_grouped_runs(directory, kind, compute_version=COMPUTE_VERSION):
     job = create_configured_job(GroupedModel, 2, False, is_frozen=True, kind=kind, weighs_loss=False)
-    pipeline = LocalPipeline(job)
+    pipeline = LocalPipeline(replace(job, compute_version=compute_version))
     plain = PlainTraining(
         replace(job, options=job.options | {"is_frozen": False}), pipeline.load_weights(directory)
     )
@@ -279,24 +273,12 @@ def start_grouped_runs(directory, kind):
     return pipeline, plain
 
 
-_OTHER_GROUPS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the empty optimizer has other groups"
-)
-_REFUSED = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the empty optimizer differs")
-
-
-@pytest.mark.parametrize(
-    ("kind", "stage_count"),
-    [
-        *((kind, count) for kind in ("rates", "factors", "class") for count in (1, 3)),
-        *(("index_schedule", count) for count in (None, 1, 2, 3)),
-        *(pytest.param("class", count, marks=_REFUSED) for count in (None, 2)),
-        *(pytest.param("rates", count, marks=_OTHER_GROUPS) for count in (None, 2)),
-    ],
-)
-def test_stage_with_an_empty_optimizer_is_unfrozen_as_in_pytorch(tmp_path, kind, stage_count):
+@pytest.mark.parametrize("stage_count", [None, 1, 2, 3])
+@pytest.mark.parametrize("kind", ["rates", "factors", "class", "index_schedule"])
+@pytest.mark.parametrize("compute_version", [2, COMPUTE_VERSION])
+def test_stage_with_an_empty_optimizer_is_unfrozen_as_in_pytorch(tmp_path, kind, stage_count, compute_version):
     """`stage_count` is that of a successor, or `None` for an update."""
-    pipeline, plain = start_grouped_runs(tmp_path, kind)
+    pipeline, plain = start_grouped_runs(tmp_path, kind, compute_version)
     if stage_count is None:
         update_pipeline(pipeline, is_frozen=False)
     else:
@@ -308,9 +290,7 @@ def test_stage_with_an_empty_optimizer_is_unfrozen_as_in_pytorch(tmp_path, kind,
 
 @pytest.mark.parametrize("stage_count", [1, 2, 3])
 @pytest.mark.parametrize("kind", ["rates", "factors", "class", "index_schedule", "unpacking_schedule"])
-def test_empty_optimizer_refuses_no_successor(request, tmp_path, kind, stage_count):
-    if (kind, stage_count) == ("factors", 3):
-        request.applymarker(_REFUSED)
+def test_empty_optimizer_refuses_no_successor(tmp_path, kind, stage_count):
     pipeline, plain = start_grouped_runs(tmp_path, kind)
     pipeline = start_successor(tmp_path, pipeline, stage_count, model=GroupedModel)
     run_steps(FIRST_BATCHES, pipeline, plain)
@@ -323,22 +303,17 @@ def test_empty_optimizer_is_accepted_and_restarts(tmp_path, kind):
     assert_restarts_keep_the_bits(start_pipeline(job).job, FIRST_BATCHES, tmp_path)
 
 
-@pytest.mark.parametrize("update_count", [0, 1])
-def test_schedule_that_failed_in_a_frozen_stage_is_not_continued(tmp_path, update_count):
-    job = create_configured_job(GroupedModel, 2, False, is_frozen=True, kind="plateau_schedule")
-    run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))
-    for _ in range(update_count):
-        update_pipeline(pipeline)
-        run_steps(FIRST_BATCHES, pipeline)
-    successor = start_successor(tmp_path, pipeline, 3, model=GroupedModel, is_frozen=False)
-    assert [group["lr"] for group in successor.executors[0].built.state.optimizer.groups] == [0.1, 0.025]
-    with pytest.raises(InvalidInputError, match="the scheduler failed while the stage was frozen"):
-        update_pipeline(pipeline, 2, is_frozen=False)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the stage lacks the schedule's history")
-def test_update_unfreezes_a_stage_whose_schedule_failed():
+@pytest.mark.parametrize("stage_count", [None, 2, 3])
+@pytest.mark.parametrize("compute_version", [2, COMPUTE_VERSION])
+def test_update_unfreezes_a_stage_whose_schedule_failed(tmp_path, compute_version, stage_count):
+    """It failed with `compute_version` 2. `stage_count` is that of a successor, or `None` for an update."""
     job = create_configured_job(GroupedModel, 2, False, is_frozen=True, kind="plateau_schedule")
-    run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))
-    update_pipeline(pipeline, is_frozen=False)
+    run_steps(FIRST_BATCHES, pipeline := LocalPipeline(replace(job, compute_version=compute_version)))
+    if stage_count is None:
+        update_pipeline(pipeline, is_frozen=False)
+    else:
+        pipeline = start_successor(tmp_path, pipeline, stage_count, model=GroupedModel, is_frozen=False)
+    run_steps(FIRST_BATCHES[:2], pipeline)
     assert [group["lr"] for group in pipeline.executors[0].built.state.optimizer.groups] == [0.1, 0.025]

@@ -1,4 +1,4 @@
-"""No stage calls the optimizer's `zero_grad`, so one that keeps gradients must be refused."""
+"""No gradient is part of the state, so an optimizer whose `zero_grad` keeps one must be refused."""
 
 import pytest
 import torch
@@ -134,26 +134,41 @@ class Model(Sequence):
         return globals()[self.optimizer_name](list(module.parameters()), lr=0.1)
 
 
+class WithoutZeroGrad:
+    def __init__(self, parameters, lr):
+        self.inner, self.call_count = torch.optim.SGD(parameters, lr=lr), 0
+
+    def step(self):
+        self.call_count += 1
+        if self.call_count % 4 == 0:
+            self.inner.step()
+            self.inner.zero_grad()
+
+
 @pytest.mark.parametrize(
     "name",
     [
-        *("Accumulating", "Decaying", "AccumulatingWrapper", "AccumulatingInStep"),
-        pytest.param(
-            "PartlyAccumulating",
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it clears a part"),
-        ),
+        *("Accumulating", "Decaying", "AccumulatingWrapper", "AccumulatingInStep", "PartlyAccumulating"),
+        # The first steps do not tell these from an optimizer that accumulates.
+        *("WithoutZeroGrad", "Stub", "Alternating", "MasterWeights"),
     ],
 )
 def test_zero_grad_that_keeps_gradients_is_refused(name):
-    with pytest.raises(InvalidInputError, match=f"{name}.zero_grad keeps the gradients"):
+    with pytest.raises(InvalidInputError, match=f"{name}.zero_grad is absent or keeps the gradient"):
         build_manifest(create_job(Model, optimizer_name=name))
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it keeps every gradient of the module")
-def test_zero_grad_of_master_weights_is_accepted():
-    build_manifest(create_job(Model, optimizer_name="MasterWeights"))
+class ClearingMasterWeights(MasterWeights):
+    def zero_grad(self):
+        for parameter, _ in self.pairs:
+            parameter.grad = None
 
 
-@pytest.mark.parametrize("name", ["Zeroing", "Stub", "Raising", "ClearingInStep", "Wrapper", "Alternating"])
+@pytest.mark.parametrize("name", ["Zeroing", "ClearingInStep", "Wrapper", "ClearingMasterWeights"])
 def test_zero_grad_that_accumulates_nothing_is_accepted(name):
     build_manifest(create_job(Model, optimizer_name=name))
+
+
+def test_exception_of_zero_grad_is_reported():
+    with pytest.raises(InvalidInputError, match="NotImplementedError"):
+        build_manifest(create_job(Model, optimizer_name="Raising"))

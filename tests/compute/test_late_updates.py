@@ -66,13 +66,14 @@ def create_pruned_job(model, **options):
     return replace(job, split_points=("1", "2")) if model is PrunedModule else job
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="`check` ends before the pruning starts")
 @pytest.mark.parametrize(
     ("model", "schedule"), [(Pruned, "period"), *((PrunedModule, name) for name in SCHEDULES)]
 )
 def test_late_global_pruning_is_refused(model, schedule):
-    with pytest.raises(InvalidInputError, match="several stages"):
-        build_manifest(create_pruned_job(model, action="global", schedule=schedule))
+    with pytest.raises(InvalidInputError, match="contract rule 'update'.*is_update_stage_local"):
+        pipeline = start_pipeline(create_pruned_job(model, action="global", schedule=schedule))
+        for seed in range(6):
+            pipeline.run_step(create_batch(seed))
 
 
 @pytest.mark.parametrize("model", [Pruned, PrunedModule])

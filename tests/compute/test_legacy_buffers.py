@@ -6,11 +6,10 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
 
-from livestage.compute.executor import TorchStageExecutor
 from livestage.protocol.job import LegacyRevision
 from tests.compute.components import WIDTH
 from tests.compute.composed import Composed, create_batch, create_job
-from tests.compute.pipeline import LocalPipeline
+from tests.compute.pipeline import LocalPipeline, create_executor
 
 
 class ScaledModel(Composed):
@@ -28,8 +27,8 @@ def apply_updates(legacy_scale, scales, is_rolled_back=False):
     """Revision 0 has scale 1, and legacy revision 1 has `legacy_scale`. Return each update's buffer."""
     pipeline = LocalPipeline(replace(create_job(ScaledModel, 1, 1, scale=1.0), compute_version=UNSET))
 
-    def run_revision(job, number, legacy=UNSET):
-        executor = TorchStageExecutor(job, 0, revision_number=number, legacy_revision=legacy)
+    def run_revision(job, number, legacy=UNSET, **options):
+        executor = create_executor(job, 0, revision_number=number, legacy_revision=legacy, **options)
         executor.load(pipeline.executors[0].capture())
         pipeline.executors = [executor]
         pipeline.run_step(create_batch(number))
@@ -40,7 +39,8 @@ def apply_updates(legacy_scale, scales, is_rolled_back=False):
     values = []
     for number, scale in enumerate(scales, 2):
         legacy = LegacyRevision(1, {} if scale == legacy_scale else {"scale": [legacy_scale]})
-        values.append(run_revision(create_job(ScaledModel, 1, 1, scale=scale), number, legacy))
+        options = {"initial_options_patch": {"scale": [1.0]}} if number == 2 else {}  # As the leader sets it.
+        values.append(run_revision(create_job(ScaledModel, 1, 1, scale=scale), number, legacy, **options))
     return values
 
 
@@ -52,8 +52,5 @@ def test_stale_buffer_follows_its_option_after_an_update_to_the_original_value()
     assert apply_updates(2.0, [2.0, 1.0, 2.0, 3.0])[1:] == [1.0, 2.0, 3.0]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stale buffer counts as one that steps changed"
-)
 def test_update_corrects_a_buffer_that_a_legacy_update_left_stale():
-    assert apply_updates(2.0, [2.0, 3.0])[-1] == 3.0
+    assert apply_updates(2.0, [2.0, 3.0]) == [2.0, 3.0]

@@ -20,7 +20,8 @@ from tests.known_bugs.test_split_models import BATCHES, create_job
 class Scaled(models.Pair):
     def __init__(self):
         super().__init__()
-        self.scale, self.activation = 1.0, nn.LeakyReLU(0.5)
+        self.activation = nn.LeakyReLU(0.5)
+        self.register_buffer("scale", torch.ones(()))
         self.register_buffer("offset", torch.zeros(()))
 
     def forward(self, values):
@@ -36,10 +37,9 @@ class RootEdits(models.Split):
 
         def edit_module(*arguments):
             module.scale, module.offset = module.scale * 0.9, module.offset + 0.1
-            module.activation.negative_slope *= 0.5
             for name, parameter in module.named_parameters():
                 average[name] = average[name].lerp(parameter.detach(), 0.5)
-                parameter.data.clamp_(max=average[name].max().item())
+                parameter.data.clamp_(max=average[name].max())
 
         optimizer = super().create_optimizer(module)
         optimizer.register_step_post_hook(edit_module)

@@ -61,25 +61,26 @@ class Model(Sequence):
         return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min(1, step / 500))
 
 
-@pytest.mark.parametrize(
-    "noise",
-    [
-        *("torch", "numpy", "flat"),
-        pytest.param(
-            "threshold",
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="other draws"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("noise", ["torch", "numpy", "flat", "threshold"])
 def test_global_clip_of_a_random_update_is_refused(noise):
-    with pytest.raises(InvalidInputError, match="combines the parameters of several stages"):
+    with pytest.raises(InvalidInputError, match="combines values of several stages"):
         build_manifest(create_job(Model, noise=noise, clip="global"))
 
 
-@pytest.mark.parametrize("clip", ["layer", "assert"])
-@pytest.mark.parametrize("noise", ["torch", "flat", "choice", "threshold"])
-def test_random_update_of_each_layer_is_accepted(noise, clip):
-    build_manifest(create_job(Model, noise=noise, clip=clip))
+class LocalModel(Model):
+    is_update_stage_local = True
+
+
+@pytest.mark.parametrize("noise", ["torch", "flat", "choice", "numpy"])
+def test_random_update_of_each_layer_is_accepted(noise):
+    build_manifest(create_job(Model, noise=noise, clip="layer"))
+
+
+@pytest.mark.parametrize(("noise", "clip"), [("torch", "assert"), ("threshold", "layer")])
+def test_update_that_reads_its_gradients_needs_the_declaration(noise, clip):
+    with pytest.raises(InvalidInputError, match="is_update_stage_local = True"):
+        build_manifest(create_job(Model, noise=noise, clip=clip))
+    build_manifest(create_job(LocalModel, noise=noise, clip=clip))
 
 
 class TiedModel(ModuleModel, Model):
@@ -95,10 +96,10 @@ def test_global_clip_is_refused_if_the_first_parameter_is_tied():
     def create_tied_job(clip):
         return replace(create_job(TiedModel, noise="torch", clip=clip), split_points=("1",))
 
-    build_manifest(create_tied_job("assert"))
-    with pytest.raises(InvalidInputError, match="combines the parameters of several stages"):
+    build_manifest(create_tied_job("layer"))
+    with pytest.raises(InvalidInputError, match="combines values of several stages"):
         build_manifest(create_tied_job("global"))
 
 
-def test_global_clip_above_max_gradient_norm_is_accepted():
-    build_manifest(replace(create_job(Model, noise="torch", clip="global"), max_gradient_norm=1.0))
+def test_global_clip_above_max_gradient_norm_needs_the_declaration():
+    build_manifest(replace(create_job(LocalModel, noise="torch", clip="global"), max_gradient_norm=1.0))

@@ -59,6 +59,8 @@ def test_revision_without_a_difference_changes_no_bit(tmp_path, optimizer, sched
     job = create_configured_job(optimizer=optimizer, scheduler=scheduler, is_legacy=is_legacy)
     if is_legacy:  # Such a revision does not store the loss's counters.
         job = replace(job, options=job.options | {"weighs_loss": False})
+    if is_legacy and scheduler == "random":  # Each stage drew its own rates, and the upgrade copies one.
+        job = replace(job, stage_count=1)
     updated, undisturbed = LocalPipeline(job), LocalPipeline(job)
     run_steps(FIRST_BATCHES, updated, undisturbed)
     for number, batch in enumerate(LATER_BATCHES, 1):

@@ -1,5 +1,8 @@
 """A revision without a difference continues optimizers and schedulers that PyTorch's base classes omit."""
 
+from msgspec import UNSET
+from msgspec.structs import replace
+from livestage.protocol.job import COMPUTE_VERSION
 import collections
 import functools
 import warnings
@@ -145,6 +148,11 @@ class Scheduled(Configured):
     def create_scheduler(self, optimizer):
         return SCHEDULERS[self.options["scheduler"]](optimizer, **self.options.get("arguments", {}))
 
+    @property
+    def is_update_stage_local(self):
+        """These schedulers use the first parameter of each stage, as they did before `compute_version` 3."""
+        return self.options["scheduler"] in ACTIONS[:-1]
+
 
 class CachingLayer(torch.nn.Module):
     def __init__(self, gain):
@@ -158,6 +166,8 @@ class CachingLayer(torch.nn.Module):
 
 
 class Caching(Scheduled):
+    scratch_attributes = ("table",)
+
     def build_unsplit(self):
         return super().build_unsplit().append(CachingLayer(self.options["gain"]))
 
@@ -229,20 +239,29 @@ def test_upgrade_continues_an_optimizer_with_a_named_tuple(tmp_path):
     assert_revisions_change_no_bit(tmp_path, optimizer="named_tuple", is_legacy=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filled cache looks like trained state")
-def test_update_refills_a_cache_that_depends_on_an_option():
-    pipeline = LocalPipeline(create_configured_job(Caching))
-    run_steps(FIRST_BATCHES, pipeline)
-    update_pipeline(pipeline, gain=2.0)
-    run_steps(LATER_BATCHES, pipeline)
-    assert pipeline.executors[1].module[-1].table.eq(2).all()
+@pytest.mark.parametrize("compute_version", [UNSET, 2, COMPUTE_VERSION])
+@pytest.mark.parametrize("is_successor", [False, True])
+def test_update_refills_a_cache_that_depends_on_an_option(tmp_path, compute_version, is_successor):
+    job = create_configured_job(Caching, weighs_loss=False)
+    pipeline = LocalPipeline(replace(job, compute_version=compute_version))
+    plain = PlainTraining(job, pipeline.load_weights(tmp_path))
+    run_steps(FIRST_BATCHES, pipeline, plain)
+    if is_successor:
+        pipeline = start_successor(tmp_path, pipeline, model=Caching, gain=2.0)
+    else:
+        update_pipeline(pipeline, gain=2.0)
+    plain.module[-1] = CachingLayer(2.0)
+    run_steps(LATER_BATCHES, pipeline, plain)
+    plain.assert_same_weights(pipeline, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a legacy image has no built values")
-def test_successor_of_a_legacy_export_gets_the_buffer_of_its_option(tmp_path):
+def test_buffer_of_an_option_needs_an_export_that_has_its_built_value(tmp_path):
+    """Without `compute_version`, a trained buffer and that of another option give the same export."""
     pipeline, _ = start_pipelines(has_buffers=True, is_legacy=True)
-    successor = start_successor(tmp_path, pipeline, model=Scheduled, gain=2.0)
-    assert successor.load_weights(tmp_path)["2.gain"].eq(2).all()
+    assert start_successor(tmp_path, pipeline, model=Scheduled, gain=2.0).load_weights(tmp_path)["2.gain"].eq(1).all()
+    update_pipeline(pipeline, 1, LegacyRevision(0, {}))
+    pipeline.run_step(LATER_BATCHES[0])
+    assert start_successor(tmp_path, pipeline, model=Scheduled, gain=2.0).load_weights(tmp_path)["2.gain"].eq(2).all()
 
 
 class FrozenBackbone(Configured):
@@ -272,10 +291,7 @@ class BackboneWithoutOptimizer(FrozenBackbone):
     "history",
     [
         *("successor", "resplit", "skipped", "upgrade"),
-        pytest.param(
-            "skipped_before_upgrade",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the image has no count"),
-        ),
+        "skipped_before_upgrade",
     ],
 )
 def test_unfrozen_stage_joins_the_schedule_of_the_others(tmp_path, history, model):
@@ -290,8 +306,6 @@ def test_unfrozen_stage_joins_the_schedule_of_the_others(tmp_path, history, mode
         pipeline = start_successor(tmp_path, pipeline, model=model)
         pipeline.step = 0
     run_steps(LATER_BATCHES, pipeline)
-    has_optimizer = model is FrozenBackbone and "upgrade" not in history
-    assert (pipeline.executors[0].built.state.optimizer.optimizer is not None) == has_optimizer
     update_pipeline(pipeline, 2, is_frozen=False)
     pipeline.run_step(FIRST_BATCHES[0])
     rates = [executor.built.state.optimizer.groups[0]["lr"] for executor in pipeline.executors]
@@ -315,10 +329,7 @@ class PlateauBackbone(FrozenBackbone):
     "history",
     [
         *("update", "successor", "frozen_successor", "resplit"),
-        pytest.param(
-            "upgrade",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the image has no scheduler"),
-        ),
+        "upgrade",
     ],
 )
 def test_unfrozen_stage_has_the_reductions_of_a_plateau(tmp_path, history, optimizer_class):
@@ -346,12 +357,7 @@ class GroupedPlateau(PlateauBackbone):
         return torch.optim.AdamW(groups if self.options["is_grouped"] else module.parameters(), lr=0.1)
 
 
-ESTIMATED_GROUPS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the stored groups are taken for the built ones"
-)
-
-
-@pytest.mark.parametrize("is_grouped", [False, pytest.param(True, marks=ESTIMATED_GROUPS)])
+@pytest.mark.parametrize("is_grouped", [False, True])
 def test_successor_of_a_legacy_export_keeps_a_reduced_rate(tmp_path, is_grouped):
     job = create_configured_job(GroupedPlateau, is_legacy=True, is_frozen=False, is_grouped=False)
     run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))

@@ -139,8 +139,6 @@ class LegacyStageExecutor:
         gradients.select_layers()
         if config.matmul_precision == "int8":  # Otherwise the stages would quantize one after another.
             gradients.set_quantized_weights(state.quantized_weights)
-        if config.data_parallel_size > 1:
-            state.attributes.enable_write_tracking()
         self.built = LegacyStage(config, self._stage, self._model, module, state, gradients, flags)
         self._is_built, self._has_version = True, False
 

@@ -2,8 +2,10 @@
 
 A step's first activations carry its digest. After another revision's or job's state was loaded, they carry
 the schedule itself: the forward passes select one, the backward passes return it, and the update adopts it.
+The `StateSummary` items of all stages take the same way.
 """
 
+import copy
 from typing import Any
 
 import torch
@@ -11,6 +13,7 @@ from msgspec import Struct, json
 from torch import nn
 
 from livestage.compute.contract.errors import ContractError
+from livestage.compute.contract.parameter_states import ParameterStates, StateSummary
 from livestage.compute.state.attribute_values import decode_attribute
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
 from livestage.compute.state.groups import merge_groups, omit_members
@@ -36,8 +39,14 @@ class StageSchedule(Struct, array_like=True):
     """Each one's rank, and its encoded `built` and `current` values."""
 
 
+class _Message(Struct, omit_defaults=True):
+    digest: bytes = b""
+    schedule: StageSchedule | None = None
+    states: list[StateSummary] = []
+
+
 def _select_schedule(earlier: StageSchedule, later: StageSchedule) -> StageSchedule:
-    selected = later if later.rank >= earlier.rank else earlier
+    selected = copy.copy(later if later.rank >= earlier.rank else earlier)
     if len(earlier.groups) == len(later.groups):
         pairs = zip(later.groups, earlier.groups, strict=True)
         selected.groups = [max(pair, key=lambda group: group[0]) for pair in pairs]
@@ -48,18 +57,20 @@ class ScheduleExchange:
     is_enabled = True
     """False for the built-in forecaster, and in a trial that reuses the payloads of an earlier step."""
 
-    def __init__(self, optimizer: StageOptimizer, attributes: AttributeState) -> None:
+    def __init__(
+        self, optimizer: StageOptimizer, attributes: AttributeState, states: ParameterStates
+    ) -> None:
+        self._states = states
         self._optimizer, self._attributes = optimizer, attributes
         self._built_groups = decode_values(encode_values({"groups": self._list_groups()}))["groups"]
         paths = (attributes.graph.paths.get(id(item)) for item in (optimizer.optimizer, optimizer.scheduler))
         roots = ("optimizer", *SCHEDULE_ROOTS, *filter(None, paths))
         self._prefixes = tuple(root + separator for root in roots for separator in ".[")
-        self._own = b""
-        """The digest of the current version's schedule, or with `is_pending` the encoded schedule."""
-        self.is_pending = False
-        self._rank = NO_SCHEDULE_RANK
+        self._digest = b""
+        self._own: StageSchedule | None = None
+        """The current version has this or `_digest`."""
         self.selected = b""
-        """The encoded result of the exchange, once the step's passes have ended."""
+        """What the update needs of the messages, once the step's passes have ended."""
 
     def _list_groups(self) -> list[dict[str, Any]]:
         return list(map(omit_members, self._optimizer.groups))
@@ -88,12 +99,12 @@ class ScheduleExchange:
         self, stored: StoredAttributes, update_count: int, unscheduled_keys: set[str], rank: int | None
     ) -> None:
         """`rank` is `None` unless the version's schedule may differ from those of the other stages."""
-        optimizer, self.is_pending = self._optimizer, rank is not None
+        optimizer, self._own, self._digest, self.selected = self._optimizer, None, b"", b""
         counters = sorted((item for item in stored.values if self._is_counter(*item)), key=repr)
         values = {"scheduler": optimizer.get_settings()["scheduler"], "attributes": counters}
         if rank is None:
             text = encode_values(values | {"groups": self._list_groups(), "updates": update_count})
-            self._own = b"" if optimizer.is_stage_local else compute_digest(text.encode())
+            self._digest = b"" if optimizer.is_stage_local else compute_digest(text.encode())
             return
         current = self._list_groups()
         built = [*self._built_groups, *current[len(self._built_groups) :]]
@@ -102,24 +113,25 @@ class ScheduleExchange:
             (2 * rank * is_own + (rank > 0), encode_values({"built": first, "current": second}))
             for is_own, first, second in zip(optimizer.list_group_ownership(), built, current, strict=True)
         ]
-        self._rank = rank
-        schedule = StageSchedule(rank, update_count, sorted(unscheduled_keys), encode_values(values), groups)
-        self._own = json.encode(schedule)
+        self._own = StageSchedule(rank, update_count, sorted(unscheduled_keys), encode_values(values), groups)
 
     def extend_layout(self, layout: PayloadLayout, is_forward: bool) -> None:
         """Call it for a shard's first activations, and for its last gradients."""
-        message = self.selected if self.is_pending or not is_forward else self._own
-        if self.is_enabled and message:
+        if self.is_enabled and (
+            message := self.selected or (json.encode(_Message(self._digest)) if is_forward else b"")
+        ):
             layout["schedule"] = message
 
     def receive_activations(self, message: bytes | None) -> None:
         """Call it with the first microbatch of a shard. `message` is `None` in the first stage."""
-        self.selected = self._own if self.is_pending else b""
-        if not self.is_enabled or message is None:
+        if not self.is_enabled:
             return
-        if self.is_pending:
-            self.selected = json.encode(_select_schedule(*map(_decode_schedule, (message, self._own))))
-        elif message != self._own:
+        received = _Message(self._digest) if message is None else _decode_message(message)
+        schedule, states = self._own, received.states + self._states.summarize_own()
+        if schedule is not None and received.schedule is not None:
+            schedule = _select_schedule(received.schedule, schedule)
+        self.selected = json.encode(_Message(self._digest, schedule, states)) if schedule or states else b""
+        if received.digest != self._digest:
             raise ContractError(
                 "schedule",
                 "a rate or a counter of the optimizer or the scheduler differs from the previous stage's; "
@@ -127,14 +139,17 @@ class ScheduleExchange:
                 "is_update_stage_local = True",
             )
 
+    def list_states(self) -> list[StateSummary]:
+        return _decode_message(self.selected).states
+
     def adopt_schedule(self) -> StageSchedule | None:
         """Set the groups, the scheduler and the counters. Return `None` if the stage keeps its own."""
         optimizer, graph = self._optimizer, self._attributes.graph
-        if not (self.is_enabled and self.is_pending) or self.selected in (b"", self._own):
+        schedule, own = _decode_message(self.selected).schedule, self._own
+        if own is None or schedule is None or schedule == own:
             return None
-        if optimizer.is_stage_local and self._rank != NO_SCHEDULE_RANK:
+        if optimizer.is_stage_local and own.rank != NO_SCHEDULE_RANK:
             return None
-        schedule, own = _decode_schedule(self.selected), _decode_schedule(self._own)
         values, groups = decode_values(schedule.values), [decode_values(text) for _, text in schedule.groups]
         if schedule.values != own.values and len(groups) == len(optimizer.groups):
             for path, name, _ in decode_values(own.values)["attributes"]:
@@ -154,8 +169,8 @@ class ScheduleExchange:
         return schedule
 
 
-def _decode_schedule(message: bytes) -> StageSchedule:
+def _decode_message(message: bytes) -> _Message:
     try:
-        return json.decode(message, type=StageSchedule)
+        return json.decode(message or b"{}", type=_Message)
     except ValueError as error:
         raise CorruptDataError(f"the schedule in a payload is malformed: {error}") from error

@@ -140,7 +140,7 @@ class Schedule:
     @contextlib.contextmanager
     def _hide_trained_state(self) -> Iterator[None]:
         """Earlier steps saw other values, and the current ones share memory with an immutable image."""
-        state, parameters = self._optimizer.state, self._module_state.parameters.values()
+        state, parameters = self._optimizer.state, [*self._optimizer.names, *self._optimizer.placeholders]
         stored = {parameter: state[parameter] for parameter in parameters if parameter in state}
         state.update(dict.fromkeys(stored, object()))
         try:

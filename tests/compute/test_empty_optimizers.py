@@ -1,4 +1,4 @@
-"""Stage 0 is wholly frozen, and has an empty optimizer because `create_optimizer` omits frozen parameters."""
+"""Stage 0 is wholly frozen, and `create_optimizer` omits frozen parameters."""
 
 import pytest
 import torch
@@ -47,6 +47,9 @@ class OptimizerWrapper:
     def step(self):
         self.inner.step()
 
+    def zero_grad(self):
+        self.inner.zero_grad()
+
 
 class WrappedAdamModel(GroupedModel):
     def create_optimizer(self, module):
@@ -71,12 +74,9 @@ class ClassSelectingModel(GroupedModel):
         return (GroupDecayingSGD if trained else torch.optim.SGD)(trained, lr=0.1)
 
 
-def test_unfreezing_with_another_class_continues_the_rate_or_is_refused(tmp_path):
+def test_unfreezing_with_another_class_continues_the_rate(tmp_path):
     pipeline, plain = start_runs(tmp_path, ClassSelectingModel, is_frozen=True)
-    try:
-        update_pipeline(pipeline, is_frozen=False)
-    except InvalidInputError:
-        return
+    update_pipeline(pipeline, is_frozen=False)
     plain.module[0].requires_grad_(True)
     run_steps(FIRST_BATCHES, pipeline, plain)
     plain.assert_same_weights(pipeline, tmp_path)
@@ -90,18 +90,12 @@ class PlateauModel(GroupedModel):
         return ReduceLROnPlateau(optimizer, factor=0.1, patience=0, threshold=0.99, min_lr=0.02)
 
 
-_OTHER_RATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the empty group has another rate")
-
-
-@pytest.mark.parametrize("starts_frozen", [False, pytest.param(True, marks=_OTHER_RATE)])
-def test_unfrozen_groups_have_the_minimum_rate_of_a_plateau_or_are_refused(starts_frozen):
+@pytest.mark.parametrize("starts_frozen", [False, True])
+def test_unfrozen_groups_have_the_minimum_rate_of_a_plateau(starts_frozen):
     pipeline = LocalPipeline(create_configured_job(PlateauModel, 2, False, is_frozen=starts_frozen))
-    try:
-        for number, is_frozen in enumerate((True, False), 1):
-            run_steps(FIRST_BATCHES, pipeline)
-            update_pipeline(pipeline, number, is_frozen=is_frozen)
-    except InvalidInputError:
-        return
+    for number, is_frozen in enumerate((True, False), 1):
+        run_steps(FIRST_BATCHES, pipeline)
+        update_pipeline(pipeline, number, is_frozen=is_frozen)
     rates = [[group["lr"] for group in item.built.state.optimizer.groups] for item in pipeline.executors]
     assert rates == [pytest.approx([0.02, 0.02])] * 2
 
@@ -129,13 +123,9 @@ class UnfreezingModel(GroupedModel):
         return UnfreezingSchedule(optimizer)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scheduler's exception is ignored")
-def test_scheduler_that_reads_a_second_group_unfreezes_its_stage_or_fails(tmp_path):
+def test_scheduler_that_reads_a_second_group_unfreezes_its_stage(tmp_path):
     job = create_configured_job(UnfreezingModel, 2, False, is_frozen=True, weighs_loss=False)
     pipeline = LocalPipeline(job)
     plain = PlainTraining(job, pipeline.load_weights(tmp_path))
-    try:
-        run_steps([*FIRST_BATCHES, *FIRST_BATCHES], pipeline, plain)
-    except IndexError:
-        return
+    run_steps([*FIRST_BATCHES, *FIRST_BATCHES], pipeline, plain)
     plain.assert_same_weights(pipeline, tmp_path)
