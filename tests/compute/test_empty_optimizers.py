@@ -5,7 +5,6 @@ import torch
 from msgspec.structs import replace
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
-from livestage.protocol.errors import InvalidInputError
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import PlainTraining, update_pipeline
 from tests.compute.test_frozen_optimizers import GroupDecayingSGD, GroupedModel

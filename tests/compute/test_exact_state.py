@@ -1,6 +1,7 @@
 """A holder that kept running and one that loaded the state compute the same bits."""
 
 import collections
+
 import numpy as np
 import pytest
 import torch
@@ -133,8 +134,6 @@ class Allocating(nn.Module):
             del freed
             assert not ALLOCATIONS[self.name](hidden).any()
         return hidden
-
-
 
 
 _GARBAGE_VALUES = list(range(1000))

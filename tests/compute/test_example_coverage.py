@@ -31,11 +31,9 @@ class LayerSchedule(Base):
         return torch.optim.lr_scheduler.LambdaLR(optimizer, schedules)
 
 
-@parametrize_trigger("`check` ends before the schedules differ")
-def test_late_schedule_by_position_trains_or_is_refused(tmp_path, has_trigger):
-    job = create_job(LayerSchedule, kind="position" if has_trigger else "name")
-    with contextlib.suppress(InvalidInputError) if has_trigger else contextlib.nullcontext():
-        assert_equals_unsplit(start_pipeline(job), BATCHES * 2, tmp_path)
+@pytest.mark.parametrize("kind", ["position", "name"])
+def test_late_schedule_by_position_trains_as_unsplit(tmp_path, kind):
+    assert_equals_unsplit(start_pipeline(create_job(LayerSchedule, kind=kind)), BATCHES * 2, tmp_path)
 
 
 class ImputingLayer(Dense):
@@ -93,6 +91,10 @@ class OptimizerPair:
         for optimizer in self.optimizers:
             optimizer.step()
 
+    def zero_grad(self):
+        for optimizer in self.optimizers:
+            optimizer.zero_grad()
+
 
 class HeadOptimizer(Base):
     source_modules = (__name__, *Base.source_modules)
@@ -123,7 +125,8 @@ class ConditionalLoop(HeadOptimizer):
         return super().compute_loss(output, batch)
 
 
-@parametrize_trigger("a loop over any `param_groups` counts as one over all groups", raises=InvalidInputError)
-def test_loop_over_the_groups_of_the_head_optimizer_trains(tmp_path, has_trigger):
-    job = create_job(UnconditionalLoop if has_trigger else ConditionalLoop)
-    assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+@pytest.mark.parametrize("model", [UnconditionalLoop, ConditionalLoop])
+def test_loop_of_the_loss_over_the_groups_of_the_head_optimizer_halts(tmp_path, model):
+    pipeline = start_pipeline(create_job(model))
+    with pytest.raises(InvalidInputError, match="compute_loss changes"):
+        assert_equals_unsplit(pipeline, BATCHES, tmp_path)

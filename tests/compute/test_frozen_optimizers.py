@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.model import split_sequential
-from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from tests.compute.components import Dense
 from tests.compute.composed import assert_restarts_keep_the_bits, start_pipeline
@@ -276,7 +275,9 @@ def start_grouped_runs(directory, kind, compute_version=COMPUTE_VERSION):
 @pytest.mark.parametrize("stage_count", [None, 1, 2, 3])
 @pytest.mark.parametrize("kind", ["rates", "factors", "class", "index_schedule"])
 @pytest.mark.parametrize("compute_version", [2, COMPUTE_VERSION])
-def test_stage_with_an_empty_optimizer_is_unfrozen_as_in_pytorch(tmp_path, kind, stage_count, compute_version):
+def test_stage_with_an_empty_optimizer_is_unfrozen_as_in_pytorch(
+    tmp_path, kind, stage_count, compute_version
+):
     """`stage_count` is that of a successor, or `None` for an update."""
     pipeline, plain = start_grouped_runs(tmp_path, kind, compute_version)
     if stage_count is None:
@@ -301,8 +302,6 @@ def test_empty_optimizer_refuses_no_successor(tmp_path, kind, stage_count):
 def test_empty_optimizer_is_accepted_and_restarts(tmp_path, kind):
     job = create_configured_job(GroupedModel, 2, False, is_frozen=True, kind=kind)
     assert_restarts_keep_the_bits(start_pipeline(job).job, FIRST_BATCHES, tmp_path)
-
-
 
 
 @pytest.mark.parametrize("stage_count", [None, 2, 3])

@@ -1,6 +1,5 @@
 """The buffers of options, in a job that had an update under release 5548648."""
 
-import pytest
 import torch
 from msgspec import UNSET
 from msgspec.structs import replace

@@ -1,5 +1,6 @@
 """A successor has its predecessor's random constants, or is refused."""
 
+from tests.compute.revisions import update_pipeline
 import contextlib
 import random
 
@@ -23,6 +24,8 @@ class Projection(nn.Module):
         self.kind, self.order = kind, list(range(WIDTH))
         self.matrix = torch.randn(WIDTH, WIDTH) if kind in ("tensor", "trained") else torch.eye(WIDTH)
         self.matrix *= gain
+        if kind == "trained":
+            self.register_buffer("matrix", vars(self).pop("matrix"))
         self.scale = random.random() if kind == "number" else 1.0
         self.excluded_ids = [id(self.matrix)]
         if kind == "list":
@@ -84,20 +87,22 @@ def test_undescribed_random_attribute_continues_or_is_refused(tmp_path, case):
         assert LocalPipeline(job).run_step(BATCHES[0]).loss == pipeline.run_step(BATCHES[0]).loss
 
 
-@pytest.mark.parametrize(
-    "is_legacy",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the export has no seed")
-        ),
-    ],
-)
-def test_random_number_continues_or_is_refused_with_another_seed(tmp_path, is_legacy):
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_random_number_is_refused_with_another_seed(tmp_path, is_upgraded):
+    """An export without `compute_version` has no seed. One step after the upgrade records it."""
     job = create_job(ProjectionModel, 1, 1, kind="number")
-    pipeline = LocalPipeline(replace(job, compute_version=UNSET) if is_legacy else job)
-    job = replace(
-        export_successor(pipeline, tmp_path / "full", 1), compute_version=job.compute_version, seed=1
-    )
-    with contextlib.suppress(InvalidInputError):
-        assert LocalPipeline(job).run_step(BATCHES[0]).loss == pipeline.run_step(BATCHES[0]).loss
+    pipeline = LocalPipeline(replace(job, compute_version=UNSET) if is_upgraded else job)
+    if is_upgraded:
+        update_pipeline(pipeline)
+        pipeline.run_step(BATCHES[0])
+    with pytest.raises(InvalidInputError, match=r"attribute stage\.1\.scale is drawn at random"):
+        LocalPipeline(replace(export_successor(pipeline, tmp_path / "full", 1), seed=1))
+
+
+def test_export_without_compute_version_does_not_show_its_seed(tmp_path):
+    """So no successor can tell whether it draws the constants of its predecessor."""
+    job = replace(create_job(ProjectionModel, 1, 1, kind="number"), compute_version=UNSET, build_version=UNSET)
+    job = replace(job, initial_snapshot=str(LocalPipeline(job).export(tmp_path / "weights")))
+    first, second = (LocalPipeline(replace(job, seed=seed)) for seed in (0, 1))
+    assert first.digests == second.digests
+    assert first.executors[0].module[1].scale != second.executors[0].module[1].scale

@@ -1,19 +1,18 @@
 """A revision without a difference continues optimizers and schedulers that PyTorch's base classes omit."""
 
-from msgspec import UNSET
-from msgspec.structs import replace
-from livestage.protocol.job import COMPUTE_VERSION
 import collections
 import functools
 import warnings
 
 import pytest
 import torch
+from msgspec import UNSET
+from msgspec.structs import replace
 from torch import nn
 from torch.optim import lr_scheduler
 
 from livestage.compute.state.attribute_values import MAX_ATTRIBUTE_CHARACTERS
-from livestage.protocol.job import LegacyRevision
+from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from tests.compute.components import Dense
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
@@ -258,10 +257,20 @@ def test_update_refills_a_cache_that_depends_on_an_option(tmp_path, compute_vers
 def test_buffer_of_an_option_needs_an_export_that_has_its_built_value(tmp_path):
     """Without `compute_version`, a trained buffer and that of another option give the same export."""
     pipeline, _ = start_pipelines(has_buffers=True, is_legacy=True)
-    assert start_successor(tmp_path, pipeline, model=Scheduled, gain=2.0).load_weights(tmp_path)["2.gain"].eq(1).all()
+    assert (
+        start_successor(tmp_path, pipeline, model=Scheduled, gain=2.0)
+        .load_weights(tmp_path)["2.gain"]
+        .eq(1)
+        .all()
+    )
     update_pipeline(pipeline, 1, LegacyRevision(0, {}))
     pipeline.run_step(LATER_BATCHES[0])
-    assert start_successor(tmp_path, pipeline, model=Scheduled, gain=2.0).load_weights(tmp_path)["2.gain"].eq(2).all()
+    assert (
+        start_successor(tmp_path, pipeline, model=Scheduled, gain=2.0)
+        .load_weights(tmp_path)["2.gain"]
+        .eq(2)
+        .all()
+    )
 
 
 class FrozenBackbone(Configured):

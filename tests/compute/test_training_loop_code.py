@@ -21,13 +21,18 @@ from tests.known_bugs.split_models import Sequence
 from tests.known_bugs.test_split_models import BATCHES, UNEVEN_BATCHES, create_job
 
 
-def replay_batches(pipeline, batches):
-    """Return a new pipeline of the same job that has replayed `batches`."""
-    for executor in (replaying := LocalPipeline(pipeline.job)).executors:
-        executor.is_replaying = True
-    for batch in batches:
-        replaying.run_step(batch)
-    return replaying
+def assert_refused(job, message, batches=BATCHES):
+    """By `check`, or else by a step."""
+    with pytest.raises(InvalidInputError, match=message):
+        pipeline = start_pipeline(job)
+        for batch in batches:
+            pipeline.run_step(batch)
+
+
+def assert_earlier_steps_replay(job):
+    """No rule refuses a committed step of an earlier `compute_version`."""
+    pipeline = LocalPipeline(replace(job, compute_version=2))
+    assert all(pipeline.run_step(batch).is_finite for batch in BATCHES[:2])
 
 
 class Base(Sequence):
@@ -56,14 +61,13 @@ class LayerSettings(WarmUp):
         return torch.optim.AdamW(groups)
 
 
-@pytest.mark.parametrize("key", ["lr", "weight_decay"])
-def test_setting_by_position_is_refused_during_a_warm_up(key):
-    with pytest.raises(InvalidInputError, match=f"{key}.* of '1.linear.weight'.*by position"):
-        build_manifest(create_job(LayerSettings, kind=key))
+@pytest.mark.parametrize("key", ["lr", "weight_decay", "label"])
+def test_setting_by_position_is_that_of_the_unsplit_model(key):
+    pipeline = start_pipeline(create_job(LayerSettings, kind=key))
+    group = pipeline.executors[1].built.state.optimizer.groups[1]
+    assert (len(group["params"]), group["initial_lr" if key == "lr" else key]) == (2, 1e-5)
 
 
-def test_setting_by_name_is_accepted():
-    build_manifest(create_job(LayerSettings, kind="label"))
 
 
 class Clipping(WarmUp):
@@ -82,13 +86,20 @@ class Clipping(WarmUp):
 
 @pytest.mark.parametrize("kind", ["sgd", "adam"])
 def test_inactive_clipping_by_a_global_norm_is_refused(kind):
-    with pytest.raises(InvalidInputError, match=r"large gradient.*max_gradient_norm"):
+    with pytest.raises(InvalidInputError, match=r"combines values of several stages.*max_gradient_norm"):
         build_manifest(create_job(Clipping, kind=kind))
 
 
-@pytest.mark.parametrize(("kind", "max_gradient_norm"), [("each", None), ("assert", None), ("adam", 1.0)])
-def test_clipping_that_is_independent_of_the_split_is_accepted(kind, max_gradient_norm):
-    build_manifest(replace(create_job(Clipping, kind=kind), max_gradient_norm=max_gradient_norm))
+class LocalClipping(Clipping):
+    is_update_stage_local = True
+
+
+@pytest.mark.parametrize(
+    ("model", "kind", "max_gradient_norm"),
+    [(Clipping, "each", None), (LocalClipping, "assert", None), (LocalClipping, "adam", 1.0)],
+)
+def test_clipping_that_is_independent_of_the_split_is_accepted(model, kind, max_gradient_norm):
+    build_manifest(replace(create_job(model, kind=kind), max_gradient_norm=max_gradient_norm))
 
 
 class ReferringLayer(Dense):
@@ -105,7 +116,7 @@ class EncodedTarget(WarmUp):
         encoder = Dense().requires_grad_(self.kind != "frozen")
         if self.kind == "layer":
             return nn.Sequential(encoder, ReferringLayer(encoder))
-        self.encoder = copy.deepcopy(encoder) if self.kind == "copy" else encoder
+        self.encoder = copy.deepcopy(encoder).requires_grad_(False) if self.kind == "copy" else encoder
         return nn.Sequential(encoder, Dense())
 
     def compute_loss(self, output, batch):
@@ -121,19 +132,21 @@ class EncodedTarget(WarmUp):
         )
 
 
-@pytest.mark.parametrize("kind", ["loss", "layer"])
-def test_read_of_a_slowly_trained_layer_of_another_stage_is_refused(kind):
-    with pytest.raises(InvalidInputError, match="reads another stage's layer"):
+@pytest.mark.parametrize("kind", ["loss", "layer", "zero_rate"])
+def test_read_of_a_trainable_layer_of_another_stage_is_refused(kind):
+    with pytest.raises(InvalidInputError, match="contract rule 'boundary'"):
         build_manifest(create_job(EncodedTarget, kind=kind))
 
 
-@pytest.mark.parametrize("kind", ["frozen", "copy", "unused", "zero_rate"])
+@pytest.mark.parametrize("kind", ["frozen", "copy", "unused"])
 def test_reference_to_a_constant_or_unused_layer_is_accepted(kind):
     build_manifest(create_job(EncodedTarget, kind=kind))
 
 
 class AnnealedLayer(nn.Module):
-    temperature = 1.0
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("temperature", torch.ones(()))
 
     def forward(self, values):
         return values / self.temperature
@@ -178,7 +191,7 @@ def test_update_adds_or_removes_the_hook_of_a_frozen_stage(old, new, expected):
     update_pipeline(pipeline, kind=new)
     for batch in BATCHES[:2]:
         pipeline.run_step(batch)
-    assert pipeline.executors[0].module[0][1].temperature == pytest.approx(expected)
+    assert pipeline.executors[0].module[0][1].temperature.item() == pytest.approx(expected)
 
 
 def normalize_rows(optimizer, *_):
@@ -222,38 +235,21 @@ class Constrained(Base):
         return torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
 
 
-SCALED_CONSTRAINT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the constraint is scaled too"
-)
-
-
 @pytest.mark.parametrize(
-    "kind",
-    [
-        "decay",
-        "decay_by_step_size",
-        "second_optimizer",
-        *(
-            pytest.param(kind, marks=SCALED_CONSTRAINT)
-            for kind in ("pre", "post", "subclass", "decay_and_constraint")
-        ),
-    ],
+    "kind", ["decay", "decay_by_step_size", "second_optimizer", "pre", "post", "subclass", "decay_and_constraint"]
 )
-def test_learning_rate_scale_keeps_a_weight_constraint(tmp_path, kind):
-    weights = []
-    for rate, scale in ((0.01, 3.0), (0.03, 1.0)):
-        pipeline = LocalPipeline(create_job(Constrained, kind=kind, rate=rate))
-        for batch in BATCHES:
-            pipeline.run_step(batch, learning_rate_scale=scale)
-        weights.append(copy.deepcopy(pipeline.load_weights(tmp_path)))
-    torch.testing.assert_close(*weights, rtol=1e-4, atol=1e-5)
+def test_learning_rate_scale_is_refused_if_it_could_scale_a_weight_constraint(kind):
+    assert build_manifest(job := create_job(Constrained, kind=kind)).has_custom_update
+    with pytest.raises(InvalidInputError, match="run `livestage learning-rate 1`"):
+        LocalPipeline(job).run_step(BATCHES[0], learning_rate_scale=3.0)
 
 
 class InputScale(Base):
+    allows_microbatch_effects = True
     scale = 1.0
 
     def get_inputs(self, batch):
-        if batch["features"].max() > 5 and self.kind != "disabled":
+        if self.kind != "disabled" and batch["features"].max() > 5:
             self._set_scale(2.0)
         return batch["features"] / self.scale
 
@@ -266,23 +262,20 @@ class InputScale(Base):
         return super().compute_loss(output * self.scale, batch)
 
 
-@pytest.mark.parametrize("shard_count", [1, 2])
-def test_number_that_get_inputs_stores_for_the_loss_halts_but_replays(shard_count):
-    pipeline = start_pipeline(create_job(InputScale, shard_count, shard_count))
-    pipeline.run_step(BATCHES[0])
-    with pytest.raises(InvalidInputError, match=r"stage 0 changes model\.scale and stage 1 reads it"):
-        pipeline.run_step(BATCHES[1])
-    replay_batches(pipeline, BATCHES[1:2])
+@pytest.mark.parametrize(("kind", "shard_count"), [("", 1), ("", 2), ("unread", 1)])
+def test_number_that_get_inputs_stores_halts_but_replays(kind, shard_count):
+    assert_refused(job := create_job(InputScale, shard_count, shard_count, kind=kind), r"rule 'state'.*model\.scale")
+    assert_earlier_steps_replay(job)
 
 
-@pytest.mark.parametrize("kind", ["disabled", "unread"])
-def test_number_that_is_unchanged_or_unread_trains(tmp_path, kind):
-    assert_equals_unsplit(pipeline := start_pipeline(create_job(InputScale, kind=kind)), BATCHES, tmp_path)
-    assert replay_batches(pipeline, BATCHES).results == pipeline.results
+def test_number_that_is_unchanged_trains(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(InputScale, kind="disabled")), BATCHES, tmp_path)
 
 
 class LossFeedback(Base):
     """`BATCHES[1]` changes `divisor` and `spike_count`. `kind` selects their use in `get_inputs`."""
+
+    allows_microbatch_effects = True
 
     def __init__(self, kind):
         super().__init__(kind)
@@ -304,20 +297,17 @@ class LossFeedback(Base):
         return super().compute_loss(output, batch)
 
 
-@pytest.mark.parametrize(("kind", "shard_count"), [("assigned", 1), ("assigned", 2), ("counted", 1)])
+@pytest.mark.parametrize(
+    ("kind", "shard_count"), [("assigned", 1), ("assigned", 2), ("counted", 1), ("below_limit", 1)]
+)
 def test_number_that_the_loss_stores_for_get_inputs_halts_but_replays(kind, shard_count):
-    pipeline = start_pipeline(create_job(LossFeedback, shard_count, shard_count, kind=kind))
-    for batch in BATCHES[:2]:
-        pipeline.run_step(batch)
-    with pytest.raises(InvalidInputError, match=r"stage 1 changes model\.\w+ and stage 0 reads it"):
-        pipeline.run_step(BATCHES[0])
-    replay_batches(pipeline, BATCHES)
+    job = create_job(LossFeedback, shard_count, shard_count, kind=kind)
+    assert_refused(job, r"rule 'state'.*model\.(divisor|spike_count)")
+    assert_earlier_steps_replay(job)
 
 
-@pytest.mark.parametrize("kind", ["unread", "below_limit"])
-def test_number_of_the_loss_that_changes_no_input_trains(tmp_path, kind):
-    assert_equals_unsplit(pipeline := start_pipeline(create_job(LossFeedback, kind=kind)), BATCHES, tmp_path)
-    assert replay_batches(pipeline, BATCHES).results == pipeline.results
+def test_number_of_the_loss_that_nothing_reads_trains(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(LossFeedback, kind="unread")), BATCHES, tmp_path)
 
 
 class AnnealedInput(Base):
@@ -387,8 +377,24 @@ class AnnealedAverage(Base):
 
 
 @pytest.mark.parametrize("model", [AnnealedInput, AnnealedByName, AnnealedAverage])
-def test_number_that_every_stage_changes_for_get_inputs_trains(tmp_path, model):
-    assert_equals_unsplit(start_pipeline(create_job(model)), BATCHES, tmp_path)
+def test_number_that_the_optimizer_changes_in_an_attribute_is_refused(model):
+    assert_refused(create_job(model), "rule 'state'.*persistent buffer")
+
+
+class AnnealedBuffer(AnnealedInput):
+    def __init__(self):
+        super().__init__()
+        self.settings = AnnealedLayer()
+
+    def anneal_temperature(self, *_):
+        self.settings.temperature *= 0.5
+
+    def get_inputs(self, batch):
+        return batch["features"] * self.settings.temperature
+
+
+def test_number_that_every_stage_changes_in_a_buffer_trains(tmp_path):
+    assert_equals_unsplit(start_pipeline(create_job(AnnealedBuffer)), BATCHES, tmp_path)
 
 
 class LastSpike(Base):
@@ -406,18 +412,9 @@ class LastSpike(Base):
         return super().compute_loss(output, batch)
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "assertion",
-        pytest.param(
-            "limit",
-            marks=pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the value is unknown"),
-        ),
-    ],
-)
-def test_discarded_number_of_the_loss_that_changes_no_input_trains(tmp_path, kind):
-    assert_equals_unsplit(start_pipeline(create_job(LastSpike, kind=kind)), BATCHES * 2, tmp_path)
+@pytest.mark.parametrize("kind", ["assertion", "limit"])
+def test_discarded_number_of_the_loss_that_get_inputs_reads_halts(kind):
+    assert_refused(create_job(LastSpike, kind=kind), r"rule 'state'.*model\.last_spike")
 
 
 @pytest.mark.cluster
@@ -425,7 +422,7 @@ def test_number_that_the_loss_stores_for_get_inputs_halts_a_running_job(tmp_path
     with LocalCluster(tmp_path / "cluster", create_job(LossFeedback, kind="assigned"), 4) as cluster:
         for sequence_number, batch in enumerate(BATCHES[1::-1], 1):
             cluster.client.submit_batch(batch, "feed", sequence_number)
-        assert "stage 1 changes model.divisor" in str(
+        assert "model.divisor" in str(
             cluster.wait_for_status(lambda status: status.halt).halt
         )
 
@@ -446,12 +443,15 @@ class ForeignCounter(Base):
         return nn.Sequential(CountingLayer(settings), Dense())
 
 
-def test_counter_in_an_argparse_namespace_is_refused():
-    with pytest.raises(InvalidInputError, match=r"settings\.step.*another library's object"):
-        build_manifest(create_job(ForeignCounter, kind="namespace"))
+@pytest.mark.parametrize("kind", ["namespace", "values"])
+def test_counter_in_another_library_is_refused(kind):
+    with pytest.raises(InvalidInputError, match=r"rule 'state'.*settings\.step"):
+        build_manifest(create_job(ForeignCounter, kind=kind))
 
 
 class NamespaceLog(Base):
+    scratch_attributes = ("arguments",)
+
     def __init__(self):
         super().__init__()
         self.arguments = argparse.Namespace()
@@ -466,13 +466,11 @@ def test_unread_value_in_an_argparse_namespace_trains_with_shards(tmp_path):
     assert_equals_unsplit(start_pipeline(create_job(NamespaceLog, 2, 2)), BATCHES, tmp_path)
 
 
-def test_counter_in_another_library_is_restored_or_refused(tmp_path):
-    with contextlib.suppress(InvalidInputError):
-        build_manifest(job := create_job(ForeignCounter))
-        assert_restarts_keep_the_bits(job, BATCHES, tmp_path)
 
 
 class LossHistory(Base):
+    scratch_attributes = ("history",)
+
     def __init__(self, kind):
         super().__init__(kind)
         self.history = {"train": {"loss": []}} if kind == "built" else {}
@@ -484,7 +482,7 @@ class LossHistory(Base):
 
 
 @pytest.mark.parametrize("kind", ["built", "lazy"])
-def test_list_in_a_dict_becomes_write_only(tmp_path, kind):
+def test_declared_history_is_no_part_of_the_state(tmp_path, kind):
     assert_restarts_keep_the_bits(create_job(LossHistory, kind=kind), BATCHES, tmp_path)
 
 
@@ -508,10 +506,19 @@ class AdamStateReader(Base):
         return super().compute_loss(output, batch) * (self.get_sign() if self.kind == "loss" else 1)
 
 
+class LocalStateReader(AdamStateReader):
+    is_update_stage_local = True
+
+
+@pytest.mark.parametrize("kind", ["hook", "loss"])
+def test_pass_that_reads_the_state_of_another_stage_is_refused(kind):
+    assert_refused(create_job(AdamStateReader, kind=kind), "reads the optimizer's state of another stage")
+
+
 @pytest.mark.parametrize("kind", ["hook", "loss", "unread"])
 def test_passes_can_read_the_state_of_adam(tmp_path, kind):
     assert_equals_unsplit(
-        pipeline := start_pipeline(create_job(AdamStateReader, kind=kind)), BATCHES, tmp_path
+        pipeline := start_pipeline(create_job(LocalStateReader, kind=kind)), BATCHES, tmp_path
     )
     assert pipeline.executors[1].built.state.has_fixed_layout == (kind == "unread")
 
@@ -559,19 +566,8 @@ class UnselectedRate(Base):
         return super().compute_loss(output, batch)
 
 
-class EnumeratedRate(Base):
-    create_optimizer = RateFromLoss.create_optimizer
-
-    def compute_loss(self, output, batch):
-        if batch["features"].max() > 5:
-            for _index, group in enumerate(self.optimizer.param_groups):
-                group["lr"] *= 0.1
-        return super().compute_loss(output, batch)
 
 
-def test_rate_that_a_loop_with_enumerate_sets_trains_or_is_refused(tmp_path):
-    with contextlib.suppress(InvalidInputError):
-        assert_equals_unsplit(start_pipeline(create_job(EnumeratedRate, kind="named")), BATCHES, tmp_path)
 
 
 class UpdatedRate(Base):
@@ -584,106 +580,37 @@ class UpdatedRate(Base):
         return super().compute_loss(output, batch)
 
 
-class UpdatedRateByDict(Base):
-    create_optimizer = RateFromLoss.create_optimizer
-
-    def compute_loss(self, output, batch):
-        if batch["features"].max() > 5:
-            for group in self.optimizer.param_groups:
-                group.update({"lr": group["lr"] / 10})
-        return super().compute_loss(output, batch)
 
 
-class UpdatedHeadRate(Base):
-    create_optimizer = RateFromLoss.create_optimizer
-
-    def compute_loss(self, output, batch):
-        if batch["features"].max() > 5:
-            for group in self.optimizer.param_groups:
-                group.update(lr=0.01 if group["name"] == "1" else 0.1)
-        return super().compute_loss(output, batch)
 
 
-@pytest.mark.parametrize("model", [UpdatedRate, UpdatedRateByDict])
-def test_rate_that_a_loop_sets_with_update_halts(model):
-    pipeline = start_pipeline(create_job(model, kind="named"))
-    with pytest.raises(InvalidInputError, match="compute_loss changes 'lr'"):
-        pipeline.run_step(BATCHES[1])
 
 
-def test_rate_of_the_head_that_a_loop_sets_with_update_trains(tmp_path):
-    assert_equals_unsplit(start_pipeline(create_job(UpdatedHeadRate, kind="named")), BATCHES, tmp_path)
 
 
-class IndexedRate(Base):
-    """The loop has no condition, but its index selects the head's group."""
-
-    def create_optimizer(self, module):
-        self.factors = [0.1 if name == "1" else 1 for name, _ in module.named_children()]
-        return RateFromLoss.create_optimizer(self, module)
-
-    def compute_loss(self, output, batch):
-        if batch["features"].max() > 5:
-            for index, group in enumerate(self.optimizer.param_groups):
-                group["lr"] *= self.factors[index]
-        return super().compute_loss(output, batch)
 
 
-def test_rate_of_the_head_that_the_index_of_a_loop_selects_trains(tmp_path):
-    assert_equals_unsplit(start_pipeline(create_job(IndexedRate, kind="named")), BATCHES, tmp_path)
 
 
-class SelectedRate(Base):
-    """`kind` selects the test by which only the head's group changes."""
-
-    def create_optimizer(self, module):
-        groups = [
-            {"params": layer.parameters(), "name": name} | ({} if name == "1" else {"is_fixed": True})
-            for name, layer in module.named_children()
-        ]
-        self.optimizer = torch.optim.SGD(groups, lr=0.1)
-        self.are_heads = [group["name"] == "1" for group in groups]
-        return self.optimizer
-
-    def compute_loss(self, output, batch):
-        groups, rate = self.optimizer.param_groups, 0.01 if batch["features"].max() > 5 else 0.1
-        assert {type(key) for group in groups for key in group} == {str}
-        for index, group in enumerate(self.optimizer.param_groups):
-            if self.kind == "parallel_list" and self.are_heads[index]:
-                group["lr"] = rate
-        for group in self.optimizer.param_groups:
-            if (self.kind == "identity" and group is groups[-1]) or (
-                self.kind == "absent_key" and not group.get("is_fixed")
-            ):
-                group["lr"] = rate
-        return super().compute_loss(output, batch)
 
 
-@pytest.mark.parametrize("kind", ["absent_key", "identity", "parallel_list"])
-def test_rate_of_the_head_that_a_loop_selects_trains(tmp_path, kind):
-    assert_equals_unsplit(start_pipeline(create_job(SelectedRate, kind=kind)), BATCHES, tmp_path)
 
 
-@pytest.mark.parametrize("kind", ["", "named", "decay"])
-def test_rate_that_the_loss_sets_halts_but_replays(kind):
-    pipeline = start_pipeline(create_job(UnselectedRate if kind else RateFromLoss, kind=kind))
-    pipeline.run_step(BATCHES[0])
-    with pytest.raises(InvalidInputError, match="compute_loss changes 'lr'"):
-        pipeline.run_step(BATCHES[1])
-    replay_batches(pipeline, BATCHES[1:2])
+@pytest.mark.parametrize(
+    ("model", "kind"),
+    [
+        *((RateFromLoss, kind) for kind in ("", "frozen", "named", "named_head", "named_last", "decay", "decayed_only")),
+        (UnselectedRate, "named"),
+        (UpdatedRate, "named"),
+    ],
+)
+def test_rate_that_the_loss_sets_halts_but_replays(model, kind):
+    assert_refused(job := create_job(model, kind=kind), r"compute_loss changes .*lr.*use a scheduler")
+    assert_earlier_steps_replay(job)
 
 
-@pytest.mark.parametrize("kind", ["frozen", "named_head", "named_last"])
-def test_rate_that_the_loss_sets_trains(tmp_path, kind):
-    assert_equals_unsplit(pipeline := start_pipeline(create_job(RateFromLoss, kind=kind)), BATCHES, tmp_path)
-    assert replay_batches(pipeline, BATCHES).results == pipeline.results
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last stage lacks the other stages' groups")
-@pytest.mark.parametrize("kind", ["decayed_only", "named", "decay"])
-def test_rate_of_groups_that_the_loss_selects_in_all_stages_trains_or_is_refused(tmp_path, kind):
-    with contextlib.suppress(InvalidInputError):
-        assert_equals_unsplit(start_pipeline(create_job(RateFromLoss, kind=kind)), BATCHES, tmp_path)
 
 
 @pytest.mark.cluster
@@ -716,35 +643,5 @@ def test_dropout_and_normalization_keep_microbatches_of_one_row():
     assert not build_manifest(create_job(NoisyNormalization, 4)).min_microbatch_rows
 
 
-class HeadRateFromLoss(Base):
-    def build_unsplit(self):
-        return nn.Sequential(Dense(), Dense())
-
-    def create_optimizer(self, module):
-        selector_type = bool if self.kind == "boolean" else int
-        groups = [
-            {"params": layer.parameters(), "is_head": selector_type(name == "1")}
-            for name, layer in module.named_children()
-        ]
-        self.optimizer = torch.optim.SGD(groups, lr=0.1)
-        return self.optimizer
-
-    def compute_loss(self, output, batch):
-        for group in self.optimizer.param_groups:
-            if group["is_head"]:
-                group["lr"] = 0.01 if batch["features"].max() > 5 else 0.1
-        return super().compute_loss(output, batch)
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "boolean",
-        pytest.param(
-            "integer",
-            marks=pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a number is no selector"),
-        ),
-    ],
-)
-def test_loss_sets_the_rate_of_selected_groups(tmp_path, kind):
-    assert_equals_unsplit(start_pipeline(create_job(HeadRateFromLoss, kind=kind)), BATCHES, tmp_path)

@@ -1,5 +1,6 @@
 """All processes that run a model have one order of a set of strings."""
 
+from livestage.protocol.revisions import create_upgraded_manifest
 import contextlib
 import os
 import subprocess
@@ -91,9 +92,9 @@ def test_executors_have_the_hash_seed_of_the_job_or_else_of_the_operator(
     assert count_initial_digests(monkeypatch, manifest, seeds) == digest_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release recorded no seed")
 def test_workers_of_an_upgraded_job_with_different_hash_seeds_agree(monkeypatch):
-    assert count_initial_digests(monkeypatch, create_manifest(monkeypatch, "1", "upgraded"), ("1", "2")) == 1
+    legacy = create_manifest(monkeypatch, "1", "legacy")
+    assert count_initial_digests(monkeypatch, create_upgraded_manifest(legacy, legacy, 1), ("1", "2")) == 1
 
 
 def export_by_replay(manifest, directory):

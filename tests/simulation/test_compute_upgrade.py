@@ -1,5 +1,8 @@
 """The leader gives a job of an earlier release the current `compute_version`."""
 
+import pytest
+from livestage.coordinator.leader.compute_upgrade import MAX_RETRY_INTERVAL_S
+from livestage.protocol.status import HaltReason
 from msgspec import UNSET
 from msgspec.structs import replace
 
@@ -26,15 +29,10 @@ def run_for(simulation, duration_s):
     simulation.wait_until(lambda: simulation.scheduler.now >= end_time, duration_s + 1, "setup", "the time")
 
 
-def list_notices(simulation):
-    return [
-        item.message
-        for item in simulation.cluster.get_status().incidents
-        if "compute_version" in item.message
-    ]
 
 
-def test_revision_changes_nothing_else():
+def test_revision_precedes_the_first_step_and_records_the_hash_seed_of_the_workers(monkeypatch):
+    monkeypatch.setattr("livestage.worker.machine.get_process_hash_seed", lambda: "42")
     with create_simulation(settings=Settings(step_period_s=2.0)) as simulation:
         remove_compute_version(simulation)
         simulation.warm_up()
@@ -46,36 +44,26 @@ def test_revision_changes_nothing_else():
         assert describe_changes(initial, revised) == [
             f"config.compute_version: null -> {COMPUTE_VERSION}",
             "config.uses_import_seeds: null -> true",  # The manifest is like those of version 0.1.
+            'fingerprint.PYTHONHASHSEED: null -> "42"',
+            f"microbatch_count: null -> {initial.config.microbatch_count}",
         ]
+        assert all(item.spec.full_plan.revision for item in simulation.history.commits.values())
         simulation.finish()
 
 
-def test_failed_trial_is_reported_and_training_continues(monkeypatch):
-    monkeypatch.setattr(SimulatedInstallations, "find_refusal", lambda _, revision: revision and "no memory")
-    with create_simulation() as simulation:
-        remove_compute_version(simulation)
-        simulation.warm_up()
-        run_for(simulation, 10)
-        simulation.require_progress("a_failed_trial")
-        assert get_last_revision(simulation) is None
-        assert ["no memory" in message for message in list_notices(simulation)] == [True]
 
 
-def test_status_warns_of_a_failed_trial_until_the_job_has_the_revision(monkeypatch):
-    monkeypatch.setattr("livestage.coordinator.leader.compute_upgrade.RETRY_INTERVAL_S", 20.0)
+def test_failed_trial_halts_the_job_until_a_later_one_passes(monkeypatch):
     with create_simulation(settings=Settings(step_period_s=2.0)) as simulation:
         remove_compute_version(simulation)
-        with monkeypatch.context() as patch:
-            patch.setattr(
-                SimulatedInstallations, "find_refusal", lambda _, revision: revision and "no memory"
-            )
+        errors = ["no memory"]
+        monkeypatch.setattr(SimulatedInstallations, "find_refusal", lambda _, revision: revision and next(iter(errors), None))
+        with pytest.raises(AssertionError):
             simulation.warm_up()
-            run_for(simulation, 10)
         status = simulation.cluster.get_status()
-        assert [item.severity.value for item in status.conditions if "no memory" in item.message] == [
-            "warning"
-        ]
-        assert status.has_compute_fixes is False
-        simulation.wait_until(lambda: get_last_revision(simulation), 30, "upgrade", "the revision")
+        assert (status.halt.reason, status.head, status.needs_upgrade) == (HaltReason.UPGRADE_REFUSED, 0, True)
+        assert ["livestage update" in item.advice for item in status.conditions if "no memory" in item.message] == [True]
+        errors.clear()
+        simulation.wait_until(lambda: simulation.history.commits, MAX_RETRY_INTERVAL_S + 30, "upgrade", "a step")
         status = simulation.cluster.get_status()
-        assert status.has_compute_fixes and not any("no memory" in item.message for item in status.conditions)
+        assert get_last_revision(simulation) and not (status.needs_upgrade or status.halt)

@@ -76,11 +76,11 @@ class LegacyStageState(StageState):
                 self.global_variables,
             )
 
-    def _can_update_blockwise(self, model: PipelineModel) -> bool:
+    def _can_update_blockwise(self) -> bool:
         if self.optimizer.optimizer is None or self.optimizer.starts_frozen:
             return False
         if self.has_compute_fixes:
-            return super()._can_update_blockwise(model)
+            return super()._can_update_blockwise()
         return is_blockwise_adam(self.optimizer.optimizer)
 
     def _select_frozen_moments(self, entries: Sequence[TensorEntry]) -> list[TensorEntry]:
