@@ -184,6 +184,19 @@ class LateReader(Composed):
         return nn.Sequential(self.Layer(), Dense(), Dense())
 
 
+class LossHistory(Composed):
+    scratch_attributes = ("losses",)
+
+    def __init__(self):
+        super().__init__()
+        self.losses = []
+
+    def compute_loss(self, output, batch):
+        loss = super().compute_loss(output, batch)
+        self.losses.extend([loss.item()] * 8000)
+        return loss
+
+
 class Tuned(Composed):
     def __init__(self, optimizer="AdamW", learning_rate=0.01, weight_decay=0.0, schedule=None, total_steps=8):
         super().__init__(optimizer=optimizer, scheduler=schedule or "none")

@@ -301,12 +301,24 @@ class CollectingHooks(Residual):
             return super().forward(values) + sum(features)
 
 
+UNAUDITED_CLASSES = (
+    "Branching",
+    "EarlyExit",
+    "CustomFunction",
+    "NumpyConstants",
+    "SharedConstant",
+    "LayerDrop",
+)
+"""The rule 'rows' cannot show that their rows are independent."""
+
+
 class Unmodified(ModuleModel, Composed):
     source_modules = (__name__, *Composed.source_modules)
 
     def __init__(self, module_class="Residual"):
         super().__init__(loss="masked")
         self.module_class = module_class
+        self.allows_microbatch_effects = module_class in UNAUDITED_CLASSES
 
     def build_module(self):
         return globals()[self.module_class]()

@@ -21,6 +21,7 @@ SIZES = {
 }
 ARCHITECTURES = {
     "llama": {},
+    "rwkv": {"rescale_every": 2, "context_length": 16},
     "gpt2": {"attn_pdrop": 0.0, "embd_pdrop": 0.0, "resid_pdrop": 0.0},
     "bert": {"is_decoder": True, "hidden_dropout_prob": 0.0, "attention_probs_dropout_prob": 0.0},
 }

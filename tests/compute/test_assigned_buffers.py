@@ -1,38 +1,23 @@
 """Buffers and attributes to which steps assign other objects."""
 
 import pytest
-import torch
 from msgspec.structs import replace
-from torch import nn
 
 from livestage.protocol.errors import InvalidInputError
-from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
 from tests.known_bugs import split_models as models
 from tests.known_bugs.test_split_models import BATCHES, create_job
 
 
-class PreviousBuffer(Dense):
-    def __init__(self):
-        super().__init__()
-        self.register_buffer("scale", torch.ones(()))
-        self.previous = self.scale
-
-    def forward(self, values):
-        scale = self.previous - self.scale
-        self.previous, self.scale = self.scale, self.scale * 0.5
-        return super().forward(values * scale)
-
-
-class Shifting(models.Sequence):
-    def build_unsplit(self):
-        return nn.Sequential(PreviousBuffer(), Dense())
-
-
 @pytest.mark.parametrize(
     ("job", "message"),
     [
-        (create_job(Shifting), r"reads module\.0\.previous before"),
+        (create_job(models.AnnealingHook, module_class="WithFirst", layer="Gate"), "temperature before"),
+        (
+            create_job(models.LateAnnealingHook, 2, 2, module_class="WithFirst", layer="Gate"),
+            "temperature before",
+        ),
+        (create_job(module_class="WithFirst", layer="AnnealedGate"), "temperature before"),
         (create_job(models.AliasedHistory), r"compute_loss changes model\.epochs"),
         (
             create_job(module_class="WithFirst", layer="ReassignedFrequency"),

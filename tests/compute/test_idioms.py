@@ -50,8 +50,8 @@ def test_cache_follows_the_sequence_length(tmp_path, network, example_length, sh
     ("network", "message"),
     [
         ("persistent_rotary", "register it with persistent=False"),
-        ("late_buffer", "stage 2 changes LateBuffer.offset and stage 0 reads it"),
-        ("shared_counter", "stage 0 changes SharedCounter.call_count and stage 1 reads it"),
+        ("late_buffer", "writes the non-persistent buffer module.offset"),
+        ("shared_counter", "reads module.call_count before the pass writes it"),
     ],
 )
 def test_value_that_an_export_or_a_stage_would_lack_is_refused(network, message):
@@ -116,7 +116,9 @@ def test_freeing_large_outputs_keeps_the_bits(monkeypatch, job):
 
 
 def test_large_outputs_are_freed_before_the_loss(monkeypatch):
+    monkeypatch.setattr(Composed, "scratch_attributes", ("storages", "are_freed"))
     pipeline, storages, are_freed = LocalPipeline(create_job()), [], []
+    pipeline.executors[-1].is_replaying = True  # Otherwise the row audit adds a forward pass.
     monkeypatch.setattr(losses, "MIN_FREED_BYTES", 1)
 
     def record_output(module, arguments, output):

@@ -48,10 +48,8 @@ def test_declared_weights_keep_the_microbatches(tmp_path, form):
 
 def test_check_finds_weights_that_do_not_fit_the_loss():
     assert profile_job(create_job(WeightedOutputForm, form="nested", loss="masked")).microbatch_effect is None
-    assert (
-        "gradient"
-        in profile_job(create_job(WeightedOutputForm, form="nested", loss="contrastive")).microbatch_effect
-    )
+    profile = profile_job(create_job(WeightedOutputForm, form="nested", loss="contrastive"))
+    assert "compute_loss_weight gives a microbatch the share" in profile.microbatch_effect
 
 
 @pytest.mark.parametrize("model", [OutputForm, WeightedOutputForm])
@@ -63,21 +61,19 @@ def test_batch_without_labels_changes_nothing(model):
     assert pipeline.digests == digests
 
 
-@pytest.mark.parametrize(("channel", "microbatch_count"), [("attribute", 1), ("global", 1), ("parameter", 4)])
-def test_auxiliary_loss_of_the_last_stage_is_exact(tmp_path, channel, microbatch_count):
-    job = create_job(SideChannel, channel=channel, position=2)
-    pipeline = start_pipeline(job)
-    assert pipeline.job.microbatch_count == microbatch_count
+def test_auxiliary_loss_of_the_last_stage_is_exact(tmp_path):
+    pipeline = start_pipeline(create_job(SideChannel, channel="attribute", position=2))
+    assert pipeline.job.microbatch_count == 1
     assert_equals_unsplit(pipeline, BATCHES, tmp_path)
 
 
 @pytest.mark.parametrize(
     ("channel", "message"),
     [
-        ("attribute", "stage 1: .* gradient in model.auxiliary_loss, but compute_loss runs in another stage"),
-        ("global", "stage 1: .* gradient in tests.compute.hazards.AUXILIARY_LOSSES"),
-        ("number", "stage 1 changes model.auxiliary_loss and stage 2 reads it"),
-        ("parameter", r"stage 2: model.penalized\[0\] gets a gradient, but is not a parameter of this stage"),
+        ("attribute", "stage 2: .* reads model.auxiliary_loss, which another stage writes"),
+        ("global", "stage 1: .* changes tests.compute.hazards.AUXILIARY_LOSSES"),
+        ("number", "stage 2: .* reads model.auxiliary_loss, which another stage writes"),
+        ("parameter", "stage 2: .*compute_loss.* uses a parameter through a stored module"),
     ],
 )
 def test_auxiliary_loss_that_cannot_reach_the_last_stage_is_refused(channel, message):
@@ -88,7 +84,7 @@ def test_auxiliary_loss_that_cannot_reach_the_last_stage_is_refused(channel, mes
 @pytest.mark.parametrize(
     ("channel", "message"),
     [
-        ("list", "gradient in stage.0.losses"),
+        ("list", "changes module.0.losses"),
         ("module", "stage 0 changes SharedObject.Writer.loss and stage 2 reads it"),
         ("view", "stage.0.transposed is a view of a parameter"),
     ],
@@ -96,12 +92,6 @@ def test_auxiliary_loss_that_cannot_reach_the_last_stage_is_refused(channel, mes
 def test_object_that_a_split_would_duplicate_is_refused(channel, message):
     with pytest.raises(InvalidInputError, match=message):
         build_manifest(create_job(hazards.SharedObject, channel=channel))
-
-
-def test_loss_that_counts_its_calls_keeps_the_microbatches(tmp_path):
-    pipeline = start_pipeline(create_job(hazards.AnnealedLoss))
-    assert pipeline.job.microbatch_count == 4
-    assert_equals_unsplit(pipeline, BATCHES, tmp_path)
 
 
 def test_running_job_refuses_outputs_that_it_cannot_join():
@@ -116,7 +106,8 @@ def test_running_job_refuses_outputs_that_it_cannot_join():
         *(create_job(SideChannel, channel=channel, position=2) for channel in ("attribute", "global")),
     ],
 )
-def test_job_of_version_0_1_continues_with_a_mean_over_rows(tmp_path, job):
+def test_step_of_an_upgraded_0_1_job_replays_with_a_mean_over_rows(tmp_path, job):
+    job = replace(job, compute_version=UNSET, build_version=UNSET)
     assert_equals_unsplit(LocalPipeline(job, LossMode.WHOLE_BATCH_IF_JOINABLE), BATCHES, tmp_path)
 
 

@@ -68,4 +68,4 @@ def test_check_finds_row_mixing_with_a_constant_example_batch(tmp_path, capsys):
     save_config(path := tmp_path / "job.toml", create_job(Mixing))
     with pytest.raises(SystemExit, match="0"):
         main(["check", str(path)])
-    assert "microbatch_count" in "".join(capsys.readouterr()).partition("arning")[2]
+    assert "mean in RowMixer.forward (test_model_objects.py:" in "".join(capsys.readouterr())

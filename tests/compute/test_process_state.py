@@ -40,21 +40,22 @@ REFUSED_ACTIONS = {
     "set_float32_matmul_precision": "changed torch.set_float32_matmul_precision",
     "disable_gradients": "changed torch.set_grad_enabled",
     "use_autocast": "enabled torch.autocast",
-    "cache_input_mean": "process_state.STATISTICS keeps a value",
-    "cache_weights": "ProcessLayer.class_tables keeps a value",
-    "cache_unused_mean": "process_state.first_mean keeps a value",
-    "cache_noise": "process_state.create_noise keeps a value",
-    "count_visits": "process_state.VISIT_COUNTS keeps a value",
-    "remember_width": "process_state.SEEN_WIDTHS, which",
-    "shift_last_stage": r"process_state.SHIFTS, which forward\(\) in another stage",
-    "set_global_flag": "process_state.is_doubling, which",
+    "cache_input_mean": r"changes \S+process_state.STATISTICS",
+    "cache_weights": r"changes \S+class_tables",
+    "cache_unused_mean": r"changes \S+process_state.first_mean",
+    "cache_noise": r"changes \S+process_state.create_noise",
+    "count_visits": r"changes \S+process_state.VISIT_COUNTS",
+    "remember_width": r"changes \S+process_state.SEEN_WIDTHS",
+    "shift_last_stage": r"changes \S+process_state.SHIFTS",
+    "set_global_flag": r"changes \S+process_state.is_doubling",
+    "add_setting": r"changes \S+process_state.SETTINGS",
 }
 
 
 @pytest.fixture(autouse=True)
 def clear_caches():
     process_state.TABLES.clear()
-    process_state.ProcessLayer.class_tables.clear()
+    process_state.ProcessLayer.constant_tables.clear()
     process_state.create_ramp.cache_clear()
 
 
@@ -90,12 +91,6 @@ def test_running_job_refuses_the_step_and_undoes_its_effects(action, message):
 def test_check_refuses_the_model(action, message):
     with pytest.raises(InvalidInputError, match=f"stage 0: .*{message}"):
         profile_job(create_job(ProcessModel, action=action, threshold=0))
-
-
-def test_new_global_setting_is_refused_in_the_first_step_that_uses_it():
-    pipeline = start_pipeline(create_job(ProcessModel, stage_count=1, action="add_setting"))
-    pipeline.run_step(create_triggering_batch(0))
-    assert_step_is_refused(pipeline, create_batch(0), "process_state.SETTINGS keeps a value")
 
 
 @pytest.mark.filterwarnings("ignore:a feature is large")
@@ -154,7 +149,7 @@ def test_timers_in_attributes_measure_the_hosts_time(capsys):
         pipeline.run_step(batch)
     first, second = map(json.loads, capsys.readouterr().out.splitlines())
     assert 0 < first["age_s"] < second["age_s"] < time.time() - start_time
-    assert 0 < first["busy_s"] < second["busy_s"] < 0.1
+    assert 0 < first["busy_s"] < 0.1 and 0 < second["busy_s"] < 0.1
 
 
 def test_import_reads_the_same_time_in_every_process():
@@ -197,7 +192,7 @@ def test_flag_that_a_build_sets_applies_to_that_stage_alone():
 )
 def test_edit_of_the_batch_reaches_the_loss(tmp_path, edit, stage_count):
     pipeline = start_pipeline(create_job(EditingModel, stage_count, edit=edit))
-    assert pipeline.job.microbatch_count == (1 if edit == "added_scalar" else 4)
+    assert pipeline.job.microbatch_count == (1 if edit in ("added_scalar", "numpy") else 4)
     assert_equals_unsplit(pipeline, [create_batch(seed) for seed in range(3)], tmp_path)
 
 

@@ -144,24 +144,6 @@ def test_metric_calls_a_constant_layer_of_another_stage_in_evaluation_mode(tmp_p
     assert values == pytest.approx({"scale": 3, "loss": loss})
 
 
-class Rescaling(models.Pair):
-    """Like RWKV. It counts as a module of `transformers`, which may write its own attributes."""
-
-    __module__ = "transformers"
-    is_rescaled = False
-
-    def forward(self, values):
-        if not (self.training or self.is_rescaled):
-            self.is_rescaled = True
-            for layer in (self.first, self.second):
-                layer.linear.weight.div_(2)
-        return super().forward(values)
-
-
-def test_validation_rescales_the_weights_of_all_stages_once(tmp_path):
-    assert_loss_equals_unsplit(create_job(Model, 2, module_class="Rescaling"), BATCHES[:2], tmp_path)
-
-
 @functools.cache
 def get_scale(length):
     return torch.arange(length)[:, None] / length
@@ -242,7 +224,7 @@ class History(models.Sequence):
 
 
 def test_global_tensor_that_grows_with_each_step_is_refused():
-    with pytest.raises(InvalidInputError, match="rule 'state': the forward pass changes .*HISTORY"):
+    with pytest.raises(InvalidInputError, match=r"rule 'state': the forward pass changes .*HISTORY"):
         build_manifest(create_job(History))
 
 

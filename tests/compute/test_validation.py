@@ -105,10 +105,13 @@ def test_loss_or_split_module_equals_the_unsplit_model(tmp_path, job):
     assert_loss_equals_unsplit(job, BATCHES, tmp_path)
 
 
-def test_language_model_equals_the_unsplit_model(tmp_path):
+@pytest.mark.parametrize("architecture", ["llama", "rwkv"])
+def test_language_model_equals_the_unsplit_model(tmp_path, architecture):
+    """In evaluation mode, RWKV's first `forward` rescales the weights of all stages."""
     from tests.compute.pretrained import create_token_batch
 
-    assert_loss_equals_unsplit(LANGUAGE_JOB, [create_token_batch(0), create_token_batch(1, 3, 12)], tmp_path)
+    job = replace(LANGUAGE_JOB, options={"architecture": architecture})
+    assert_loss_equals_unsplit(job, [create_token_batch(0), create_token_batch(1, 3, 12)], tmp_path)
 
 
 def test_weighted_loss_and_metrics_equal_those_of_one_large_batch(tmp_path):

@@ -28,6 +28,7 @@ class Sequence(Composed):
     """Split by `split_sequential`."""
 
     source_modules = (__name__, *Composed.source_modules)
+    scratch_attributes = ("get_mask", "GROWING_MASK")
 
     def create_example_batch(self):
         return create_batch(0, 12)

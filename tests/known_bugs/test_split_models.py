@@ -75,20 +75,9 @@ def test_model_trains_as_unsplit_or_is_refused(tmp_path, job):
         pytest.param(
             create_job(models.UndecayedGroup, module_class="DeclaredExclusions"), id="module_method"
         ),
-        pytest.param(
-            create_job(models.AnnealingHook, module_class="WithFirst", layer="Gate"), id="hook_edits_copy"
-        ),
         pytest.param(create_job(models.GradientHooks), id="hook_twice"),
         pytest.param(create_job(models.RateByName, module_class="ReversedTie"), id="tied_name"),
-        pytest.param(
-            create_job(module_class="WithFirst", layer="ReassignedFrequency"), id="reassigned_buffer"
-        ),
-        pytest.param(create_job(models.AliasedHistory), id="aliased_list"),
         pytest.param(create_job(module_class="FrozenNormalization"), id="train_override"),
-        pytest.param(
-            create_job(models.LateAnnealingHook, 2, 2, module_class="WithFirst", layer="Gate"),
-            id="sharded_attribute",
-        ),
         pytest.param(create_job(module_class="WeightedDistance", has_weight=False), id="plain_l1_loss"),
         pytest.param(create_job(module_class="WeightedDistance"), id="weighted_l1_loss"),
     ],
@@ -168,7 +157,6 @@ def test_non_finite_assigned_buffer_skips_its_step():
         pytest.param(
             create_job(module_class="PaddedEncoder", split_point="encoder.layers.1"), id="padded_encoder"
         ),
-        pytest.param(create_job(module_class="WithFirst", layer="AnnealedGate"), id="annealed_attribute"),
         pytest.param(create_job(module_class="WithFirst", layer="MergingLinear"), id="merged_adapter"),
         pytest.param(
             create_job(models.FirstOutput, 2, module_class="EvaluationMemory"), id="time_major_output"
