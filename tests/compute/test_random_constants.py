@@ -1,6 +1,5 @@
 """A successor has its predecessor's random constants, or is refused."""
 
-from tests.compute.revisions import update_pipeline
 import contextlib
 import random
 
@@ -15,6 +14,7 @@ from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import WIDTH
 from tests.compute.composed import Composed, create_job
 from tests.compute.pipeline import LocalPipeline
+from tests.compute.revisions import update_pipeline
 from tests.compute.test_resplit import BATCHES, export_successor
 
 
@@ -101,7 +101,9 @@ def test_random_number_is_refused_with_another_seed(tmp_path, is_upgraded):
 
 def test_export_without_compute_version_does_not_show_its_seed(tmp_path):
     """So no successor can tell whether it draws the constants of its predecessor."""
-    job = replace(create_job(ProjectionModel, 1, 1, kind="number"), compute_version=UNSET, build_version=UNSET)
+    job = replace(
+        create_job(ProjectionModel, 1, 1, kind="number"), compute_version=UNSET, build_version=UNSET
+    )
     job = replace(job, initial_snapshot=str(LocalPipeline(job).export(tmp_path / "weights")))
     first, second = (LocalPipeline(replace(job, seed=seed)) for seed in (0, 1))
     assert first.digests == second.digests

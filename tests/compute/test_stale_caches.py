@@ -1,27 +1,18 @@
 """No cache is part of the state, so none can keep the values of an earlier option."""
 
-from livestage.protocol.job import COMPUTE_VERSION
-from tests.compute.revisions import PlainTraining
-from tests.compute.test_revision_merge import LATER_BATCHES
-from pathlib import Path
-
 import pytest
 import torch
 from msgspec.structs import replace
 from torch import nn
 
-from livestage.compute.manifest import build_manifest, build_revised_manifest
-from livestage.protocol.config_files import save_config
+from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import LegacyRevision
-from livestage.testbed.cluster import LocalCluster
-from tests.commands import run_command
-from tests.compute.components import LENGTH, WIDTH
+from livestage.protocol.job import COMPUTE_VERSION
+from tests.compute.components import WIDTH
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.revisions import create_configured_job, update_pipeline
+from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
 from tests.compute.settings_models import Configured
-from tests.compute.test_revision_merge import FIRST_BATCHES, run_steps, start_successor
-
+from tests.compute.test_revision_merge import FIRST_BATCHES, LATER_BATCHES, run_steps, start_successor
 
 
 class LazyLayer(nn.Module):
@@ -74,8 +65,6 @@ class FirstBatchMean(LazyLayer):
         return self.table
 
 
-
-
 class DecayingTable(LazyLayer):
     def get_table(self, hidden):
         if self.table is None:
@@ -83,12 +72,8 @@ class DecayingTable(LazyLayer):
         return self.table.mul_(0.9).clone()
 
 
-
-
 def update_average(average, hidden):
     average.lerp_(hidden.detach().mean((0, 1)), 0.1)
-
-
 
 
 class IteratedAverage(nn.Module):
@@ -105,14 +90,6 @@ class IteratedAverage(nn.Module):
         return hidden - self.center
 
 
-
-
-
-
-
-
-
-
 class PreallocatedCache(LazyLayer):
     def __init__(self, gain):
         super().__init__(gain)
@@ -122,16 +99,6 @@ class PreallocatedCache(LazyLayer):
         if not self.values.any():
             self.values.copy_(create_table(self.gain))
         return self.values
-
-
-
-
-
-
-
-
-
-
 
 
 class LazyModel(Configured):
@@ -176,7 +143,9 @@ def test_undeclared_cache_is_refused(layer_class):
         build_manifest(create_configured_job(LazyModel, layer_class=layer_class.__name__))
 
 
-@pytest.mark.parametrize("layer_class", [RotaryCache, KeyedCache, FunctionCache, FirstBatchMean, DecayingTable])
+@pytest.mark.parametrize(
+    "layer_class", [RotaryCache, KeyedCache, FunctionCache, FirstBatchMean, DecayingTable]
+)
 def test_upgrade_drops_no_undeclared_attribute(tmp_path, layer_class):
     pipeline, _ = start_runs(tmp_path, layer_class, LazyModel, 2)
     with pytest.raises(InvalidInputError, match=r"the stored state changes .*scratch_attributes"):

@@ -1,7 +1,6 @@
 """Code of the optimizer, the loss or `get_inputs` that is inactive on the example batch."""
 
 import argparse
-import contextlib
 import copy
 import optparse
 
@@ -66,8 +65,6 @@ def test_setting_by_position_is_that_of_the_unsplit_model(key):
     pipeline = start_pipeline(create_job(LayerSettings, kind=key))
     group = pipeline.executors[1].built.state.optimizer.groups[1]
     assert (len(group["params"]), group["initial_lr" if key == "lr" else key]) == (2, 1e-5)
-
-
 
 
 class Clipping(WarmUp):
@@ -236,10 +233,12 @@ class Constrained(Base):
 
 
 @pytest.mark.parametrize(
-    "kind", ["decay", "decay_by_step_size", "second_optimizer", "pre", "post", "subclass", "decay_and_constraint"]
+    "kind",
+    ["decay", "decay_by_step_size", "second_optimizer", "pre", "post", "subclass", "decay_and_constraint"],
 )
 def test_learning_rate_scale_is_refused_if_it_could_scale_a_weight_constraint(kind):
-    assert build_manifest(job := create_job(Constrained, kind=kind)).has_custom_update
+    job = create_job(Constrained, kind=kind)
+    assert build_manifest(job).has_custom_update
     with pytest.raises(InvalidInputError, match="run `livestage learning-rate 1`"):
         LocalPipeline(job).run_step(BATCHES[0], learning_rate_scale=3.0)
 
@@ -264,7 +263,9 @@ class InputScale(Base):
 
 @pytest.mark.parametrize(("kind", "shard_count"), [("", 1), ("", 2), ("unread", 1)])
 def test_number_that_get_inputs_stores_halts_but_replays(kind, shard_count):
-    assert_refused(job := create_job(InputScale, shard_count, shard_count, kind=kind), r"rule 'state'.*model\.scale")
+    assert_refused(
+        job := create_job(InputScale, shard_count, shard_count, kind=kind), r"rule 'state'.*model\.scale"
+    )
     assert_earlier_steps_replay(job)
 
 
@@ -422,9 +423,7 @@ def test_number_that_the_loss_stores_for_get_inputs_halts_a_running_job(tmp_path
     with LocalCluster(tmp_path / "cluster", create_job(LossFeedback, kind="assigned"), 4) as cluster:
         for sequence_number, batch in enumerate(BATCHES[1::-1], 1):
             cluster.client.submit_batch(batch, "feed", sequence_number)
-        assert "model.divisor" in str(
-            cluster.wait_for_status(lambda status: status.halt).halt
-        )
+        assert "model.divisor" in str(cluster.wait_for_status(lambda status: status.halt).halt)
 
 
 class CountingLayer(Dense):
@@ -464,8 +463,6 @@ class NamespaceLog(Base):
 
 def test_unread_value_in_an_argparse_namespace_trains_with_shards(tmp_path):
     assert_equals_unsplit(start_pipeline(create_job(NamespaceLog, 2, 2)), BATCHES, tmp_path)
-
-
 
 
 class LossHistory(Base):
@@ -566,10 +563,6 @@ class UnselectedRate(Base):
         return super().compute_loss(output, batch)
 
 
-
-
-
-
 class UpdatedRate(Base):
     create_optimizer = RateFromLoss.create_optimizer
 
@@ -580,26 +573,13 @@ class UpdatedRate(Base):
         return super().compute_loss(output, batch)
 
 
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
 @pytest.mark.parametrize(
     ("model", "kind"),
     [
-        *((RateFromLoss, kind) for kind in ("", "frozen", "named", "named_head", "named_last", "decay", "decayed_only")),
+        *(
+            (RateFromLoss, kind)
+            for kind in ("", "frozen", "named", "named_head", "named_last", "decay", "decayed_only")
+        ),
         (UnselectedRate, "named"),
         (UpdatedRate, "named"),
     ],
@@ -607,10 +587,6 @@ class UpdatedRate(Base):
 def test_rate_that_the_loss_sets_halts_but_replays(model, kind):
     assert_refused(job := create_job(model, kind=kind), r"compute_loss changes .*lr.*use a scheduler")
     assert_earlier_steps_replay(job)
-
-
-
-
 
 
 @pytest.mark.cluster
@@ -641,7 +617,3 @@ class NoisyNormalization(Base):
 
 def test_dropout_and_normalization_keep_microbatches_of_one_row():
     assert not build_manifest(create_job(NoisyNormalization, 4)).min_microbatch_rows
-
-
-
-

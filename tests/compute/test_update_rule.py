@@ -7,9 +7,15 @@ from torch import nn
 
 from livestage.compute.model import split_sequential
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import COMPUTE_VERSION
 from tests.compute.components import WIDTH
-from tests.compute.composed import Composed, assert_equals_unsplit, assert_restarts_keep_the_bits, create_batch, create_job, start_pipeline
+from tests.compute.composed import (
+    Composed,
+    assert_equals_unsplit,
+    assert_restarts_keep_the_bits,
+    create_batch,
+    create_job,
+    start_pipeline,
+)
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import update_pipeline
 
@@ -66,7 +72,9 @@ def catch_a_read(optimizer):
 
 
 def count_own_parameters(optimizer):
-    optimizer.param_groups[0]["lr"] /= sum(item.numel() for item in list_parameters(optimizer) if not item.is_meta)
+    optimizer.param_groups[0]["lr"] /= sum(
+        item.numel() for item in list_parameters(optimizer) if not item.is_meta
+    )
 
 
 class LateCode(Composed):
@@ -102,7 +110,8 @@ class LateCode(Composed):
 
 @pytest.mark.parametrize("shard_count", [1, 2])
 @pytest.mark.parametrize(
-    "action", [divide_by_the_count, halve_in_turn, halve_at_a_step_of_the_first_parameter, normalize_each_layer]
+    "action",
+    [divide_by_the_count, halve_in_turn, halve_at_a_step_of_the_first_parameter, normalize_each_layer],
 )
 def test_update_has_the_counts_and_positions_of_the_unsplit_model(tmp_path, action, shard_count):
     job = replace(create_job(LateCode, action=action.__name__), data_parallel_size=shard_count)
@@ -186,9 +195,13 @@ def test_upgrade_of_state_in_a_list_needs_the_declaration(tmp_path):
     for pipeline in (upgraded, undisturbed):
         pipeline.run_step(BATCHES[0])
     executors = upgraded.executors
-    with pytest.raises(InvalidInputError, match=r"optimizer\.averages by the position.*is_update_stage_local"):
+    with pytest.raises(
+        InvalidInputError, match=r"optimizer\.averages by the position.*is_update_stage_local"
+    ):
         update_pipeline(upgraded)
     upgraded.job, upgraded.executors = create_job(LocalListedState, action=""), executors
     update_pipeline(upgraded)
     assert upgraded.run_step(BATCHES[1]) == undisturbed.run_step(BATCHES[1])
-    torch.testing.assert_close(upgraded.load_weights(tmp_path), undisturbed.load_weights(tmp_path), rtol=0, atol=0)
+    torch.testing.assert_close(
+        upgraded.load_weights(tmp_path), undisturbed.load_weights(tmp_path), rtol=0, atol=0
+    )

@@ -1,6 +1,5 @@
 """All processes that run a model have one order of a set of strings."""
 
-from livestage.protocol.revisions import create_upgraded_manifest
 import contextlib
 import os
 import subprocess
@@ -21,6 +20,7 @@ from livestage.feed.model_updates import check_model_code
 from livestage.protocol import hash_seed
 from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.revisions import create_upgraded_manifest
 from livestage.replay import replay_log
 from livestage.storage.snapshots import write_snapshot
 from tests.commands import ROOT, run_command

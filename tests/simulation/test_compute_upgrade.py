@@ -1,13 +1,13 @@
 """The leader gives a job of an earlier release the current `compute_version`."""
 
 import pytest
-from livestage.coordinator.leader.compute_upgrade import MAX_RETRY_INTERVAL_S
-from livestage.protocol.status import HaltReason
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from livestage.coordinator.leader.compute_upgrade import MAX_RETRY_INTERVAL_S
 from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from livestage.protocol.revisions import apply_revision, describe_changes
+from livestage.protocol.status import HaltReason
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 from tests.simulation.supervision import SimulatedInstallations
@@ -27,8 +27,6 @@ def get_last_revision(simulation):
 def run_for(simulation, duration_s):
     end_time = simulation.scheduler.now + duration_s
     simulation.wait_until(lambda: simulation.scheduler.now >= end_time, duration_s + 1, "setup", "the time")
-
-
 
 
 def test_revision_precedes_the_first_step_and_records_the_hash_seed_of_the_workers(monkeypatch):
@@ -51,19 +49,27 @@ def test_revision_precedes_the_first_step_and_records_the_hash_seed_of_the_worke
         simulation.finish()
 
 
-
-
 def test_failed_trial_halts_the_job_until_a_later_one_passes(monkeypatch):
     with create_simulation(settings=Settings(step_period_s=2.0)) as simulation:
         remove_compute_version(simulation)
         errors = ["no memory"]
-        monkeypatch.setattr(SimulatedInstallations, "find_refusal", lambda _, revision: revision and next(iter(errors), None))
-        with pytest.raises(AssertionError):
-            simulation.warm_up()
+        monkeypatch.setattr(
+            SimulatedInstallations, "find_refusal", lambda _, revision: revision and next(iter(errors), None)
+        )
+        simulation.start()
+        run_for(simulation, 30)
         status = simulation.cluster.get_status()
-        assert (status.halt.reason, status.head, status.needs_upgrade) == (HaltReason.UPGRADE_REFUSED, 0, True)
-        assert ["livestage update" in item.advice for item in status.conditions if "no memory" in item.message] == [True]
+        assert (status.halt.reason, status.head, status.needs_upgrade) == (
+            HaltReason.UPGRADE_REFUSED,
+            0,
+            True,
+        )
+        assert [
+            "livestage update" in item.advice for item in status.conditions if "no memory" in item.message
+        ] == [True]
         errors.clear()
-        simulation.wait_until(lambda: simulation.history.commits, MAX_RETRY_INTERVAL_S + 30, "upgrade", "a step")
+        simulation.wait_until(
+            lambda: simulation.history.commits, MAX_RETRY_INTERVAL_S + 30, "upgrade", "a step"
+        )
         status = simulation.cluster.get_status()
         assert get_last_revision(simulation) and not (status.needs_upgrade or status.halt)
