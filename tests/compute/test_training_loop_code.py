@@ -239,7 +239,7 @@ class Constrained(Base):
 def test_learning_rate_scale_is_refused_if_it_could_scale_a_weight_constraint(kind):
     job = create_job(Constrained, kind=kind)
     assert build_manifest(job).has_custom_update
-    with pytest.raises(InvalidInputError, match="run `livestage learning-rate 1`"):
+    with pytest.raises(InvalidInputError, match="run `livestage learning-rate --scale 1`"):
         LocalPipeline(job).run_step(BATCHES[0], learning_rate_scale=3.0)
 
 
