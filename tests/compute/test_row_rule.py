@@ -1,4 +1,4 @@
-"""The contract's rule 'rows' finds code that can combine rows, and keeps the microbatches of ordinary code."""
+"""The contract's rule 'rows' finds code that can combine rows, and keeps ordinary code's microbatches."""
 
 import random
 

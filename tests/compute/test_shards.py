@@ -269,9 +269,7 @@ def test_rare_sum_that_a_snapshot_has_changed_is_refused(tmp_path):
 
 @pytest.mark.parametrize("stage", range(3))
 def test_trial_refuses_a_sum_that_the_example_batch_leaves_unchanged(stage):
-    with pytest.raises(
-        InvalidInputError, match=f"stage {stage}: contract rule 'rows': .*SignCounter.forward"
-    ):
+    with pytest.raises(InvalidInputError, match=f"stage {stage}: contract rule 'rows': .* writes the buffer"):
         build_manifest(create_job(CountingSigns, stage=stage))
 
 

@@ -30,8 +30,8 @@ class BufferWrites:
             if name in scratch_names and name in module._non_persistent_buffers_set
             if type(buffer) is torch.Tensor
         ]
-        self._digests = self._hash_buffers()
-        self._built_digests = self._digests
+        self._built_digests = self._hash_buffers()
+        self.begin_step()
 
     def _hash_buffers(self) -> dict[tuple[str, str], object]:
         with torch._C.DisableTorchFunction():
@@ -44,20 +44,29 @@ class BufferWrites:
             }
 
     def begin_step(self) -> None:
-        self._digests = self._hash_buffers()
+        self._descriptions = self._describe_buffers()
+
+    def _describe_buffers(self) -> dict[tuple[str, str], object]:
+        """The identity and the version counter show a write that the example batch leaves without effect."""
+        descriptions = self._hash_buffers()
+        with torch._C.DisableTorchFunction():
+            for (path, name), digest in descriptions.items():
+                if digest is not None and (buffer := self._modules[path]._buffers[name]) is not None:
+                    descriptions[path, name] = digest, id(buffer), buffer._version
+        return descriptions
 
     def list_new_writes(self) -> list[tuple[str, bool]]:
-        """Return the path of each buffer that changed since the last call, and if it is persistent."""
-        previous, self._digests = self._digests, self._hash_buffers()
+        """Return the path of each buffer that was written since the last call, and if it is persistent."""
+        previous, self._descriptions = self._descriptions, self._describe_buffers()
         return [
             (f"{path}.{name}", name not in self._modules[path]._non_persistent_buffers_set)
-            for (path, name), digest in self._digests.items()
-            if digest != previous.get((path, name))
+            for (path, name), description in self._descriptions.items()
+            if description != previous.get((path, name))
         ]
 
     def list_shared_writes(self) -> dict[str, bool]:
         """Return the buffers outside the stages that differ from the build. Each stage has its own copy."""
-        if not any(path.startswith("model.") for path, _ in self._digests):
+        if not any(path.startswith("model.") for path, _ in self._descriptions):
             return {}
         return {
             f"{path}.{name}": True

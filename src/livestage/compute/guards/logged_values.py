@@ -6,7 +6,7 @@ matches variables by name, and answers false for any construct that it does not 
 
 import ast
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from types import CodeType
 from typing import NamedTuple
 
@@ -117,72 +117,10 @@ class _FlowSearch:
         return True
 
 
-def _is_output_argument(index: SourceIndex, node: ast.AST) -> bool:
-    while not isinstance(node, ast.stmt):
-        node = index.parents[node]
-    match node:
-        case ast.Expr(value=ast.Call(func=function)):
-            return get_name(function) in _OUTPUT_FUNCTIONS
-    return False
-
-
-def _are_logged(index: SourceIndex, reads: Sequence[ast.AST]) -> bool:
-    """Without any read in the source, the value is read under another name."""
-    return bool(reads) and all(
-        _is_output_argument(index, node) or _FlowSearch(index).follow_value(node) for node in reads
-    )
-
-
 class LoggedValues:
     def __init__(self, get_index: Callable[[], SourceIndex]) -> None:
         self._get_index = get_index
-        self._results: dict[str | CallSite, bool] = {}
-
-    def contains_variable(self, name: str) -> bool:
-        """Return whether the global variables and class attributes called `name` are only logged."""
-        if name not in self._results:
-            index = self._get_index()
-            self._results[name] = bool(index.mentions[name]) and _FlowSearch(index).follow_variable(name)
-        return self._results[name]
-
-    def contains_attribute(self, name: str, is_of_layer: bool) -> bool:
-        """Return whether code that another stage runs only logs the attributes called `name`.
-
-        With `is_of_layer`, that excludes `self.NAME` in a `forward`, and in a method that assigns it.
-        """
-        index = self._get_index()
-        mentions = [(node, next(index.iterate_functions(node), None)) for node in index.mentions[name]]
-        writers = {owner for node, owner in mentions if isinstance(getattr(node, "ctx", None), ast.Store)}
-        reads = [
-            node
-            for node, owner in mentions
-            if isinstance(node, ast.Constant)
-            or (
-                isinstance(node, ast.Attribute)
-                and isinstance(node.ctx, ast.Load)
-                and not (
-                    is_of_layer
-                    and get_name(node.value) == "self"
-                    and owner is not None
-                    and (owner in writers or owner.name == "forward")
-                )
-            )
-        ]
-        return _are_logged(index, reads)
-
-    def contains_closure_variable(self, code: CodeType, name: str) -> bool:
-        """Return whether the function around `code` logs its variable `name`, and has no other use for it."""
-        index, reads = self._get_index(), []
-        for node in index.mentions[name]:
-            if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load):
-                parent = index.parents[node]
-                is_stored = isinstance(getattr(parent, "ctx", None), ast.Store)
-                if not (is_stored or get_name(parent) in _INSERTING_METHODS) and any(
-                    function.lineno <= code.co_firstlineno <= (function.end_lineno or 0)
-                    for function in index.iterate_functions(node)
-                ):
-                    reads.append(node)
-        return _are_logged(index, reads)
+        self._results: dict[CallSite, bool] = {}
 
     def contains_call(self, site: CallSite) -> bool:
         """Return whether the result of the call is only logged."""

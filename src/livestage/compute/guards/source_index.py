@@ -7,8 +7,6 @@ import sys
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 
-_PRESENCE_TESTS = (ast.Compare, ast.If, ast.IfExp, ast.BoolOp, ast.UnaryOp, ast.For, ast.comprehension)
-
 
 def get_name(node: ast.AST) -> str | None:
     match node:
@@ -29,12 +27,20 @@ class SourceIndex:
             with contextlib.suppress(KeyError, OSError, SyntaxError, TypeError):  # It has no source file.
                 for node in ast.walk(ast.parse(inspect.getsource(sys.modules[module_name]))):
                     self.parents |= dict.fromkeys(ast.iter_child_nodes(node), node)
-                    if (name := get_name(node)) is not None:
+                    if (name := get_name(node)) is not None and not self._is_declaration(node):
                         self.mentions[name].append(node)
                     elif isinstance(node, ast.Call):
                         self.calls[module_name, node.end_lineno, node.end_col_offset] = node
         self.function_names = {node.name for node in self.parents if isinstance(node, ast.FunctionDef)}
         self.class_names = {"cls", *(node.name for node in self.parents if isinstance(node, ast.ClassDef))}
+
+    def _is_declaration(self, node: ast.AST) -> bool:
+        """A string in `scratch_attributes` is no use of the variable."""
+        if not isinstance(node, ast.Constant):
+            return False
+        while not isinstance(node, ast.stmt):
+            node = self.parents[node]
+        return "scratch_attributes" in map(get_name, ast.iter_child_nodes(node))
 
     def iterate_functions(self, node: ast.AST) -> Iterator[ast.FunctionDef]:
         """Yield the functions around `node`, the innermost first."""
@@ -57,37 +63,6 @@ class SourceIndex:
                 return None
             if not declarations and any(_binds_name(node, variable.id) for node in nodes):
                 return function
-        return None
-
-    def find_passive_reader(self, name: str) -> str | None:
-        """Name a function that tests what the variable `name` contains, but never fills it.
-
-        A cache has none. Such a function's result depends on which other code has run in its process.
-        """
-        writers, readers = set(), []
-        for node in self.mentions[name]:
-            if (function := next(self.iterate_functions(node), None)) is None or isinstance(
-                node, ast.Constant
-            ):
-                continue
-            parent = self.parents[node]
-            is_stored = any(isinstance(getattr(item, "ctx", None), ast.Store) for item in (node, parent))
-            if is_stored or get_name(parent) in ("setdefault", "update"):
-                writers.add(function)
-            elif isinstance(parent, _PRESENCE_TESTS) or get_name(parent) in (
-                "get",
-                "items",
-                "keys",
-                "values",
-            ):
-                readers.append(function)
-        writer_names = {function.name for function in writers}
-        for function in readers:
-            # `super().forward()` names no other class's `forward`.
-            if function not in writers and (writer_names - {function.name}).isdisjoint(
-                map(get_name, ast.walk(function))
-            ):
-                return function.name
         return None
 
 
