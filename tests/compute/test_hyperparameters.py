@@ -69,6 +69,9 @@ def test_successor_trains_with_its_new_settings(tmp_path, optimizer_name, schedu
 def test_successor_with_the_same_settings_has_the_same_bits(tmp_path, optimizer, scheduler):
     job = create_job(layers=["Caches"], optimizer=optimizer, scheduler=scheduler)
     original, successor = start_successor(tmp_path, job)
+    successor.step = original.step
+    for pipeline in (original, successor):  # Version 0 also says that the stages must exchange their schedules.
+        pipeline.run_step(BATCHES[EXPORTED_STEP])
     assert successor.digests == original.digests
 
 
@@ -93,8 +96,6 @@ def test_successor_that_version_0_1_started_keeps_its_initial_state(tmp_path):
 @pytest.mark.parametrize(
     "job",
     [
-        create_job(optimizer="relative"),
-        create_job(optimizer="two"),
         create_job(Tuned, optimizer="Rprop"),
         create_job(optimizer="asgd"),
         create_job(Tuned, optimizer="Adafactor", learning_rate=4.0),

@@ -86,7 +86,7 @@ def test_ties_that_the_split_cannot_see_are_refused(split):
             "stage 1: the forward or backward pass wrote a parameter",
         ),
         (create_job("Faulty", fault="unportable"), "stage 1: operators .*mm on torch.bfloat16"),
-        (create_job("Faulty", fault="iterator"), "stage.1.counter is an iterator"),
+        (create_job("Faulty", fault="iterator"), r"1\.counter is a .*whose changes cannot be observed"),
         (create_job("Faulty", fault="returns_dict"), "stage 1: a stage returned a dict"),
         (create_job("Faulty", fault="repeated_names"), "'weight' is also in stage 0"),
         (create_job(stage_count=7), "stage_count is 7, but the model has only 6 layers"),
@@ -148,7 +148,7 @@ def test_successor_job_continues_with_the_optimizer_state(tmp_path, optimizer):
         original.run_step(create_batch(seed))
     path = original.export(tmp_path / "full.safetensors", full_state=True)
     job = replace(original.job, seed=99, initial_snapshot=str(path))
-    assert [stage.initial_digest for stage in build_manifest(job).stages] == original.digests
+    assert build_manifest(job).is_initial_snapshot(original.digests)
     successor = LocalPipeline(job)
     for pipeline in (original, successor):
         pipeline.run_step(create_batch(3))

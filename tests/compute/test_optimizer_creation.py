@@ -1,5 +1,6 @@
 """`create_optimizer` and its hooks work on the user's own module."""
 
+from tests.compute.components import Dense
 import copy
 from collections import OrderedDict
 
@@ -46,13 +47,24 @@ class RootEdits(models.Split):
         return optimizer
 
 
+class BufferedGate(Dense):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("temperature", torch.ones(()))
+
+    def forward(self, values):
+        return super().forward(values / self.temperature)
+
+
 class NamedSequence(models.Sequence):
     def build_unsplit(self):
-        return nn.Sequential(OrderedDict(first=models.Gate(), second=models.Gate()))
+        return nn.Sequential(OrderedDict(first=BufferedGate(), second=BufferedGate()))
 
     def create_optimizer(self, module):
         models.GradientHooks.create_optimizer(self, module)
-        return models.AnnealingHook.create_optimizer(self, module)
+        optimizer = torch.optim.SGD(models.create_layer_groups(module), lr=0.05)
+        optimizer.register_step_post_hook(lambda *_: [layer.temperature.mul_(0.7) for layer in module])
+        return optimizer
 
 
 class Scheduled(models.Split):

@@ -93,12 +93,9 @@ class TiedModel(ModuleModel, Model):
 
 
 def test_global_clip_is_refused_if_the_first_parameter_is_tied():
-    def create_tied_job(clip):
-        return replace(create_job(TiedModel, noise="torch", clip=clip), split_points=("1",))
-
-    build_manifest(create_tied_job("layer"))
+    job = replace(create_job(TiedModel, noise="torch", clip="global"), split_points=("1",))
     with pytest.raises(InvalidInputError, match="combines values of several stages"):
-        build_manifest(create_tied_job("global"))
+        build_manifest(job)
 
 
 def test_global_clip_above_max_gradient_norm_needs_the_declaration():

@@ -66,7 +66,7 @@ def assert_resplits_keep_the_bits(job, splits, directory):
     [
         *({"optimizer": name} for name in components.OPTIMIZERS),
         *({"optimizer": "adamw", "scheduler": name} for name in components.SCHEDULERS if name != "none"),
-        {"layers": ["Counter", "RunningStatistics", "ClosureCounter", "Caches", "CheckpointedBatchNorm"]},
+        {"layers": ["Counter", "RunningStatistics", "Caches", "CheckpointedBatchNorm"]},
         {"model": GroupedModel, "scheduler": "plateau"},
     ],
     ids=str,

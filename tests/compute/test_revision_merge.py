@@ -239,7 +239,8 @@ def test_update_ties_parameters_that_shared_memory_across_stages(tmp_path):
     assert not torch.equal(weights["0.weight"], weights["4.weight"])
     update_pipeline(pipeline, tie="parameter", rate=0.0)
     run_steps(LATER_BATCHES, pipeline)
-    torch.testing.assert_close(pipeline.load_weights(tmp_path), weights | {"4.weight": weights["0.weight"]})
+    changes = {"4.weight": weights["0.weight"], "2.call_count": torch.tensor(float(len(BATCHES)))}
+    torch.testing.assert_close(pipeline.load_weights(tmp_path), weights | changes)
 
 
 def test_update_turns_on_the_training_mode():

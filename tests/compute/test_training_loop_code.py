@@ -264,7 +264,7 @@ class InputScale(Base):
 @pytest.mark.parametrize(("kind", "shard_count"), [("", 1), ("", 2), ("unread", 1)])
 def test_number_that_get_inputs_stores_halts_but_replays(kind, shard_count):
     assert_refused(
-        job := create_job(InputScale, shard_count, shard_count, kind=kind), r"rule 'state'.*model\.scale"
+        job := create_job(InputScale, shard_count, shard_count, kind=kind), r"rule '(state|boundary)'.*model\.scale"
     )
     assert_earlier_steps_replay(job)
 
@@ -303,7 +303,7 @@ class LossFeedback(Base):
 )
 def test_number_that_the_loss_stores_for_get_inputs_halts_but_replays(kind, shard_count):
     job = create_job(LossFeedback, shard_count, shard_count, kind=kind)
-    assert_refused(job, r"rule 'state'.*model\.(divisor|spike_count)")
+    assert_refused(job, r"rule '(state|boundary)'.*model\.(divisor|spike_count)")
     assert_earlier_steps_replay(job)
 
 
@@ -415,7 +415,7 @@ class LastSpike(Base):
 
 @pytest.mark.parametrize("kind", ["assertion", "limit"])
 def test_discarded_number_of_the_loss_that_get_inputs_reads_halts(kind):
-    assert_refused(create_job(LastSpike, kind=kind), r"rule 'state'.*model\.last_spike")
+    assert_refused(create_job(LastSpike, kind=kind), r"rule '(state|boundary)'.*model\.last_spike")
 
 
 @pytest.mark.cluster
@@ -585,7 +585,7 @@ class UpdatedRate(Base):
     ],
 )
 def test_rate_that_the_loss_sets_halts_but_replays(model, kind):
-    assert_refused(job := create_job(model, kind=kind), r"compute_loss changes .*lr.*use a scheduler")
+    assert_refused(job := create_job(model, kind=kind), r"compute_loss changes optimizer.param_groups.*use a scheduler")
     assert_earlier_steps_replay(job)
 
 

@@ -1,5 +1,6 @@
 """Gives an image without `compute_version` what version 2 records, so that version 3 can continue it."""
 
+from livestage.legacy.state.optimizer import ConvertingOptimizer
 from collections.abc import Collection
 
 from msgspec import UNSET
@@ -14,6 +15,10 @@ from livestage.protocol.state import StateImage
 from livestage.storage.snapshots import SnapshotReader
 
 
+class _ConvertingState(LegacyStageState):
+    _optimizer_class = ConvertingOptimizer
+
+
 def _build_state(config: JobConfig, stage: int, context: RevisionContext) -> LegacyStageState:
     executor = LegacyStageExecutor(
         replace(config, compute_version=2, initial_snapshot=None),
@@ -22,6 +27,7 @@ def _build_state(config: JobConfig, stage: int, context: RevisionContext) -> Leg
         revision_number=context.number,
         legacy_revision=context.legacy_revision or UNSET,
     )
+    executor.state_class = _ConvertingState
     executor.build_stage()
     executor.built.state.merge.keeps_reduced_rates = True
     return executor.built.state

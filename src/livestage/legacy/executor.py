@@ -57,6 +57,7 @@ class LegacyStageExecutor:
     """`protocol.state.StageExecutor` documents the methods."""
 
     built: LegacyStage
+    state_class = LegacyStageState
 
     def __init__(
         self,
@@ -125,7 +126,7 @@ class LegacyStageExecutor:
                 gradients.fuse_forecaster_blocks(module)
             else:
                 gradients.mode.copies_operands = config.has_compute_fixes
-            state = LegacyStageState(
+            state = self.state_class(
                 self._model,
                 module,
                 config,

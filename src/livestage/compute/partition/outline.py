@@ -13,6 +13,8 @@ other_layers: weakref.WeakKeyDictionary[nn.Module, weakref.WeakValueDictionary[s
     weakref.WeakKeyDictionary()
 )
 """By result of `split_sequential`, the other stages' layers to which model code still refers."""
+first_names: weakref.WeakKeyDictionary[nn.Module, dict[str, str]] = weakref.WeakKeyDictionary()
+"""By stage, each parameter name of the unsplit model in order, to the first name of that parameter."""
 
 
 def create_outline(module: nn.Module, own_parameters: Container[nn.Parameter]) -> nn.Module:

@@ -4,6 +4,7 @@ The first of those stages *owns* the parameter, and alone stores and updates it.
 with the first microbatch of a shard, and the later stages' gradient returns with the last one.
 """
 
+from livestage.compute.partition.outline import first_names
 import contextlib
 import functools
 import math
@@ -107,8 +108,10 @@ class TiedParameters:
 def tie_parameters(module: nn.Module, stage: int, uses: Iterable[ParameterUse]) -> None:
     """Give `module` its share of the parameters that several stages use. `uses` covers all stages."""
     uses_by_parameter: dict[nn.Parameter, list[ParameterUse]] = {}
+    names = first_names[module] = {}
     for use in uses:
         uses_by_parameter.setdefault(use.parameter, []).append(use)
+        names[use.name] = uses_by_parameter[use.parameter][0].name
     tied = TiedParameters()
     for parameter, group in uses_by_parameter.items():
         name, stages = group[0].name, {use.stage for use in group}

@@ -22,33 +22,41 @@ class UnsplitView:
         stage: nn.Module,
         root: nn.Module,
         lists_other_stages: bool,
-        root_members: Mapping[str, object] = {},
+        root_members: Mapping[str, object] = {}, first_names: Mapping[str, str] = {},
     ) -> None:
         """Without `lists_other_stages`, `root.parameters()`, `root.modules()` and the like omit those.
 
-        `root_members` replace attributes of `root`, which is then the stage itself.
+        `root_members` replace attributes of `root`, which is then the stage itself. With `first_names`, tied
+        parameters have the identity and the order that they have in the unsplit model.
         """
         self.root, self._stage = root, stage
         self._members: dict[tuple[nn.Module, str | None, str], object] = {}
         """By the module, the name of its dict or `None` for `vars`, and the key."""
         own_ids = set(map(id, (*stage.parameters(), *stage.buffers())))
-        placeholders: dict[int, torch.Tensor] = {}
+        placeholders: dict[object, torch.Tensor] = {}
         self._members |= {(root, None, name): value for name, value in root_members.items()}
         with self._replace_members():
-            self._add_placeholders(own_ids, placeholders)
+            self._add_placeholders(own_ids, placeholders, first_names)
         self.placeholders = [item for item in placeholders.values() if isinstance(item, nn.Parameter)]
         if not lists_other_stages:
             self._omit_other_stages(frozenset(own_ids | set(map(id, stage.modules()))))
 
-    def _add_placeholders(self, own_ids: set[int], placeholders: dict[int, torch.Tensor]) -> None:
+    def _add_placeholders(self, own_ids: set[int], placeholders: dict[object, torch.Tensor], first_names: Mapping[str, str]) -> None:
         root, stage = self.root, self._stage
         aliases = {
             (root.get_submodule(name.rpartition(".")[0]), name.rpartition(".")[2]): parameter
             for name, parameter in find_tied_parameters(stage).aliases.items()
         }
+        keys = {
+            (root.get_submodule(name.rpartition(".")[0]), name.rpartition(".")[2]): first_name
+            for name, first_name in first_names.items()
+        }
         for owner in root.modules():
             # A tied parameter that an earlier stage stores is a plain attribute.
             tied = {name: item for name, item in vars(owner).items() if type(item) is nn.Parameter}
+            if tied and keys:
+                ordered = {name: None for module, name in keys if module is owner}
+                self._members[owner, None, "_parameters"] = ordered | dict(owner._parameters.items())
             for kind, tensors in (
                 ("_parameters", dict(owner._parameters.items()) | tied),
                 ("_buffers", owner._buffers),
@@ -57,7 +65,7 @@ class UnsplitView:
                 for name, tensor in tensors.items():
                     if tensor is not None and id(tensor) not in own_ids:
                         placeholder = _create_placeholder(tensor, is_parameter=kind != "_buffers")
-                        placeholder = placeholders.setdefault(id(tensor), placeholder)
+                        placeholder = placeholders.setdefault(keys.get((owner, name), id(tensor)), placeholder)
                         self._members[owner, kind, name] = aliases.get((owner, name), placeholder)
 
     def _omit_other_stages(self, own_ids: frozenset[int]) -> None:

@@ -13,7 +13,7 @@ from livestage.compute.guards.global_flags import read_flags, use_flags
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.model import PipelineModel, load_model
-from livestage.compute.partition.outline import create_outline, merge_members, other_layers, unsplit_builders
+from livestage.compute.partition.outline import create_outline, first_names, merge_members, other_layers, unsplit_builders
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.partition.unsplit_view import UnsplitView
 from livestage.compute.state.object_graph import ObjectGraph, get_user_package
@@ -35,9 +35,9 @@ def create_view(
     """Return a function of `lists_other_stages`."""
     build_unsplit = unsplit_builders.pop(module, None)
     if isinstance(module, ModuleStage):
-        return functools.partial(UnsplitView, module, module.get_root())
+        return functools.partial(UnsplitView, module, module.get_root(), first_names=first_names[module])
     if build_unsplit is not None and other_layers.get(module):  # Model code may refer to these layers.
-        return functools.partial(UnsplitView, module, build_unsplit())
+        return functools.partial(UnsplitView, module, build_unsplit(), first_names=first_names[module])
     variables = GlobalVariables(model, module)
     variables.accept_changes()
     try:

@@ -23,6 +23,8 @@ from livestage.protocol.errors import InvalidInputError, LivestageError
 class LegacyStageOptimizer(StageOptimizer):
     """`optimizer` is `None` only for a stage without trainable parameters."""
 
+    _needs_optimizer = False
+
     def _create_objects(self, model: PipelineModel, module: nn.Module, stage: int) -> None:
         config, names = self._config, self.names
         self.optimizer = self.scheduler = None
@@ -42,7 +44,7 @@ class LegacyStageOptimizer(StageOptimizer):
         elif not self.starts_frozen:
             self._set_optimizer(model, self._create_optimizer(model, module, build_unsplit))
         self._is_empty = self.optimizer is None
-        if self._is_empty and config.has_compute_fixes and config.has_build_fixes:
+        if self._is_empty and config.has_compute_fixes and (config.has_build_fixes or self._needs_optimizer):
             self._set_empty_optimizer(model, module)
 
     def _set_empty_optimizer(self, model: PipelineModel, module: nn.Module) -> None:
@@ -145,3 +147,9 @@ class LegacyStageOptimizer(StageOptimizer):
         for group, stored_group in zip(self.groups, values["groups"], strict=True):
             group.update(stored_group)
         self.load_state_values(values["optimizer"])
+
+
+class ConvertingOptimizer(LegacyStageOptimizer):
+    """A stage that the new revision freezes must keep its optimizer's tensors."""
+
+    _needs_optimizer = True
