@@ -10,7 +10,7 @@ from tests.compute.hazards import LateReader, LossHistory, Triggered, create_tri
 from tests.compute.pipeline import LocalPipeline
 
 UNSPLITTABLE_ACTIONS = {
-    "inject": "AttachLoss.backward injects a gradient",
+    "inject": "injects a gradient, such as an auxiliary loss",
     "write": "writes parameter '0.linear.bias'",
 }
 REFUSED_ACTIONS = {

@@ -104,7 +104,10 @@ def test_full_state_successor_keeps_the_split(tmp_path):
         (create_named_job(split_points=("head", "blocks.1")), "expected layers in call order"),
         (create_named_job("SharedBuffer"), r"stages \[0, 2\] would all use buffer 'scale'"),
         (create_job(Unmodified, module_class="SharedBuffer"), "at most 1 stages; all uses of 'scale'"),
-        (create_named_job("AppendingLayers"), "layer blocks.0 changes a list"),
+        (
+            create_named_job("AppendingLayers"),
+            "layer blocks.0, which AppendingLayers.forward .* changes argument 1",
+        ),
         (create_named_job("StoredActivations"), "differs from the unsplit module's.* an attribute"),
         (create_named_job("CollectingHooks"), "differs from the unsplit module's.* a hook"),
         (replace(create_job(), split_points=("1", "2")), "need a ModuleModel"),

@@ -122,7 +122,7 @@ def test_export_has_one_optimizer_state_and_its_successor_keeps_the_split(tmp_pa
         (create_job("WrittenTied"), "stage 2: model code writes.* tied parameter 'head.weight'"),
         (
             sharded.create_job(sharded.TiedSequential, 1, layers=["Counter"], stage_count=4),
-            r"stage 1 changes Counter\.\w+ and stage 3 reads it",
+            "'1.call_count' and '3.call_count' are one tensor tied across stages",
         ),
     ],
 )

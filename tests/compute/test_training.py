@@ -62,9 +62,10 @@ def test_uneven_microbatches_one_row_and_changing_shapes_match(tmp_path, stage_c
 @pytest.mark.parametrize("scheduler", ["milestones", "chain"])
 def test_optimizers_schedulers_and_learning_rate_scale_match(tmp_path, optimizer, scheduler):
     job = create_job(optimizer=optimizer, scheduler=scheduler)
-    assert_matches_plain_pytorch(
-        job, [create_batch(seed) for seed in range(6)], tmp_path, [1, 0.1, 0.1, 0, 2, 1]
-    )
+    scales = (
+        [1] * 6 if optimizer == "delayed" else [1, 0.1, 0.1, 0, 2, 1]
+    )  # Only a stock optimizer is scaled.
+    assert_matches_plain_pytorch(job, [create_batch(seed) for seed in range(6)], tmp_path, scales)
 
 
 @pytest.mark.parametrize(

@@ -32,6 +32,7 @@ class Selector(Dense):
 
 class Masked(composed.Composed):
     source_modules = (__name__, composed.__name__)
+    allows_microbatch_effects = True  # The router reads each row's selector.
 
     def __init__(self, reduction):
         super().__init__(optimizer="adamw", scheduler="warmup")
@@ -94,6 +95,7 @@ class SparseUse(nn.Module):
 
 class SparselyUsed(sharded.Composed):
     source_modules = (__name__, composed.__name__)
+    allows_microbatch_effects = True  # The router reads each row's selector.
 
     def build_unsplit(self):
         return nn.Sequential(SparseUse())

@@ -201,7 +201,7 @@ class LegacyForwardRun(TorchFunctionMode):
 
     def _record_layer(self, name: str, function: Callable[..., Any], arguments: Any, options: Any) -> Any:
         references = list(iterate_references((arguments, options), set()))
-        observer = ArgumentWrites(references if self._has_fixes else [], lambda array: False)
+        observer = ArgumentWrites(references if self._has_fixes else [])
         try:
             result = function(*arguments, **options)
         except Exception as error:

@@ -18,6 +18,10 @@ def describe_layer(name: str) -> str:
     return f"layer {name}, which {line} calls," if (line := find_user_line()) else f"layer {name}"
 
 
+def name_arguments(arguments: Iterable[Any], options: Mapping[str, Any]) -> dict[str, Any]:
+    return {f"argument {key}": item for key, item in (*enumerate(arguments), *options.items())}
+
+
 @contextlib.contextmanager
 def refuse_argument_changes(
     name: str, roots: Mapping[str, Any], skipped_ids: Container[int]

@@ -1,6 +1,6 @@
 """A layer's writes to NumPy arrays among its arguments, which a later stage repeats in its own arrays."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from types import ModuleType
 from typing import Any
 
@@ -42,8 +42,7 @@ def _is_writable_array(value: Any) -> bool:
 class ArgumentWrites:
     """Create it before the layer runs. `references` are the objects that its arguments reach."""
 
-    def __init__(self, references: Iterable[Any], is_omitted: Callable[[np.ndarray], bool]) -> None:
-        self._is_omitted = is_omitted
+    def __init__(self, references: Iterable[Any]) -> None:
         self._contents = {id(item): (item, item.tobytes()) for item in filter(_is_writable_array, references)}
 
     def encode_writes(self, arguments: Any) -> list[Any]:
@@ -53,7 +52,7 @@ class ArgumentWrites:
             if id(item) not in self._contents:
                 continue
             array, previous = self._contents[id(item)]
-            if (content := array.tobytes()) != previous and not self._is_omitted(array):
+            if (content := array.tobytes()) != previous:
                 old, new = (np.frombuffer(data, f"V{array.itemsize}") for data in (previous, content))
                 mask = old != new
                 writes.append([path, np.packbits(mask).tobytes(), new[mask].tobytes()])
