@@ -1,6 +1,5 @@
 """`create_optimizer` and its hooks work on the user's own module."""
 
-from tests.compute.components import Dense
 import copy
 from collections import OrderedDict
 
@@ -11,6 +10,7 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.protocol.job import LegacyRevision
+from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import PlainTraining, update_pipeline

@@ -264,7 +264,8 @@ class InputScale(Base):
 @pytest.mark.parametrize(("kind", "shard_count"), [("", 1), ("", 2), ("unread", 1)])
 def test_number_that_get_inputs_stores_halts_but_replays(kind, shard_count):
     assert_refused(
-        job := create_job(InputScale, shard_count, shard_count, kind=kind), r"rule '(state|boundary)'.*model\.scale"
+        job := create_job(InputScale, shard_count, shard_count, kind=kind),
+        r"rule '(state|boundary)'.*model\.scale",
     )
     assert_earlier_steps_replay(job)
 
@@ -585,7 +586,9 @@ class UpdatedRate(Base):
     ],
 )
 def test_rate_that_the_loss_sets_halts_but_replays(model, kind):
-    assert_refused(job := create_job(model, kind=kind), r"compute_loss changes optimizer.param_groups.*use a scheduler")
+    assert_refused(
+        job := create_job(model, kind=kind), r"compute_loss changes optimizer.param_groups.*use a scheduler"
+    )
     assert_earlier_steps_replay(job)
 
 

@@ -1,6 +1,5 @@
 """Gives an image without `compute_version` what version 2 records, so that version 3 can continue it."""
 
-from livestage.legacy.state.optimizer import ConvertingOptimizer
 from collections.abc import Collection
 
 from msgspec import UNSET
@@ -8,6 +7,7 @@ from msgspec.structs import replace
 
 from livestage.compute.state.revision_merge import RevisionContext
 from livestage.legacy.executor import LegacyStageExecutor
+from livestage.legacy.state.optimizer import ConvertingOptimizer
 from livestage.legacy.state.resplit import create_legacy_resplit_image
 from livestage.legacy.state.stage_state import LegacyStageState
 from livestage.protocol.job import JobConfig

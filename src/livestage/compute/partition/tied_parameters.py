@@ -4,7 +4,6 @@ The first of those stages *owns* the parameter, and alone stores and updates it.
 with the first microbatch of a shard, and the later stages' gradient returns with the last one.
 """
 
-from livestage.compute.partition.outline import first_names
 import contextlib
 import functools
 import math
@@ -15,6 +14,7 @@ from typing import Any, NamedTuple
 import torch
 from torch import nn
 
+from livestage.compute.partition.outline import first_names
 from livestage.compute.tensors import decode_payload, encode_gradients, encode_payload, read_tensor_bytes
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import CorruptDataError, InvalidInputError

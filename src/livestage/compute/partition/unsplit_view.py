@@ -22,7 +22,8 @@ class UnsplitView:
         stage: nn.Module,
         root: nn.Module,
         lists_other_stages: bool,
-        root_members: Mapping[str, object] = {}, first_names: Mapping[str, str] = {},
+        root_members: Mapping[str, object] = {},
+        first_names: Mapping[str, str] = {},
     ) -> None:
         """Without `lists_other_stages`, `root.parameters()`, `root.modules()` and the like omit those.
 
@@ -41,7 +42,9 @@ class UnsplitView:
         if not lists_other_stages:
             self._omit_other_stages(frozenset(own_ids | set(map(id, stage.modules()))))
 
-    def _add_placeholders(self, own_ids: set[int], placeholders: dict[object, torch.Tensor], first_names: Mapping[str, str]) -> None:
+    def _add_placeholders(
+        self, own_ids: set[int], placeholders: dict[object, torch.Tensor], first_names: Mapping[str, str]
+    ) -> None:
         root, stage = self.root, self._stage
         aliases = {
             (root.get_submodule(name.rpartition(".")[0]), name.rpartition(".")[2]): parameter
@@ -65,7 +68,9 @@ class UnsplitView:
                 for name, tensor in tensors.items():
                     if tensor is not None and id(tensor) not in own_ids:
                         placeholder = _create_placeholder(tensor, is_parameter=kind != "_buffers")
-                        placeholder = placeholders.setdefault(keys.get((owner, name), id(tensor)), placeholder)
+                        placeholder = placeholders.setdefault(
+                            keys.get((owner, name), id(tensor)), placeholder
+                        )
                         self._members[owner, kind, name] = aliases.get((owner, name), placeholder)
 
     def _omit_other_stages(self, own_ids: frozenset[int]) -> None:

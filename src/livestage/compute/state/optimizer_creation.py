@@ -13,7 +13,13 @@ from livestage.compute.guards.global_flags import read_flags, use_flags
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.model import PipelineModel, load_model
-from livestage.compute.partition.outline import create_outline, first_names, merge_members, other_layers, unsplit_builders
+from livestage.compute.partition.outline import (
+    create_outline,
+    first_names,
+    merge_members,
+    other_layers,
+    unsplit_builders,
+)
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.partition.unsplit_view import UnsplitView
 from livestage.compute.state.object_graph import ObjectGraph, get_user_package
