@@ -69,12 +69,6 @@ def test_successor_trains_with_its_new_settings(tmp_path, optimizer_name, schedu
 def test_successor_with_the_same_settings_has_the_same_bits(tmp_path, optimizer, scheduler):
     job = create_job(layers=["Caches"], optimizer=optimizer, scheduler=scheduler)
     original, successor = start_successor(tmp_path, job)
-    successor.step = original.step
-    for pipeline in (
-        original,
-        successor,
-    ):  # Version 0 also says that the stages must exchange their schedules.
-        pipeline.run_step(BATCHES[EXPORTED_STEP])
     assert successor.digests == original.digests
 
 

@@ -10,6 +10,7 @@ from livestage.compute.check.job_check import profile_job
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import BatchRecord, LossMode
+from livestage.protocol.revisions import create_upgraded_manifest
 from livestage.protocol.schedule import plan_step
 from tests.compute import hazards
 from tests.compute.composed import (
@@ -113,6 +114,7 @@ def test_step_of_an_upgraded_0_1_job_replays_with_a_mean_over_rows(tmp_path, job
 
 def test_job_of_version_0_1_continues_with_the_exact_loss(tmp_path):
     job = create_job(loss="masked")
-    spec = plan_step(replace(build_manifest(job), microbatch_count=UNSET), BatchRecord(1, b"", 16, "feed", 1))
-    assert spec.microbatch_count == 4
+    first = replace(build_manifest(job), microbatch_count=UNSET)
+    spec = plan_step(create_upgraded_manifest(first, first, 0), BatchRecord(1, b"", 16, "feed", 1))
+    assert (spec.microbatch_count, spec.loss_mode) == (4, LossMode.WHOLE_BATCH)
     assert_equals_unsplit(LocalPipeline(job, spec.loss_mode), [create_batch(0, 16), *BATCHES], tmp_path)

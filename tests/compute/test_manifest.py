@@ -148,7 +148,7 @@ def test_successor_job_continues_with_the_optimizer_state(tmp_path, optimizer):
         original.run_step(create_batch(seed))
     path = original.export(tmp_path / "full.safetensors", full_state=True)
     job = replace(original.job, seed=99, initial_snapshot=str(path))
-    assert build_manifest(job).is_initial_snapshot(original.digests)
+    assert [stage.initial_digest for stage in build_manifest(job).stages] == original.digests
     successor = LocalPipeline(job)
     for pipeline in (original, successor):
         pipeline.run_step(create_batch(3))

@@ -273,14 +273,15 @@ def test_trial_refuses_a_sum_that_the_example_batch_leaves_unchanged(stage):
         build_manifest(create_job(CountingSigns, stage=stage))
 
 
-def test_upgraded_job_continues_with_the_row_count_of_shard_0(tmp_path):
+def test_upgraded_job_that_counts_rows_with_shards_halts(tmp_path):
     job = create_job(Stateful, action="add_row_count", threshold=TRIGGER_VALUE)
     pipeline = LocalPipeline(replace(job, compute_version=UNSET, build_version=UNSET))
     pipeline.run_step(create_rising_batch())
     assert (row_count := pipeline.load_weights(tmp_path)["0.total"].item()) > 0
     update_pipeline(pipeline, 1, LegacyRevision(0, {}))
-    pipeline.run_step(create_rising_batch())
-    assert pipeline.load_weights(tmp_path)["0.total"] == 2 * row_count
+    with pytest.raises(InvalidInputError, match=r"rule 'rows'.*total"):
+        pipeline.run_step(create_rising_batch())
+    assert pipeline.load_weights(tmp_path)["0.total"] == row_count
 
 
 @pytest.mark.parametrize("boundary_bits", [32, 8])

@@ -44,7 +44,8 @@ class UpdateRule:
             raise ContractError(
                 "update",
                 f"the learning-rate scale is {learning_rate_scale:g}, but only a torch.optim class without "
-                "hooks can be scaled; run `livestage learning-rate --scale 1`, and change the rate with `update`",
+                "hooks can be scaled; run `livestage learning-rate --scale 1`, and change the rate "
+                "with `update`",
             )
 
     def _count_other_steps(self) -> None:

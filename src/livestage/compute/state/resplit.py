@@ -16,7 +16,7 @@ from livestage.compute.state.revision_merge import (
     UNSCHEDULED_KEY,
     UPDATE_COUNT_KEY,
 )
-from livestage.compute.state.stage_state import ATTRIBUTES_KEY, StageState, has_schedule
+from livestage.compute.state.stage_state import ATTRIBUTES_KEY, SCHEDULE_RANK_KEY, StageState, has_schedule
 from livestage.compute.state.upgrade import COMPUTE_VERSION_KEY
 from livestage.compute.state.values import ExactValues, are_values_equal, decode_values, encode_values
 from livestage.compute.tensors import read_tensor_bytes
@@ -33,6 +33,18 @@ class _Source(NamedTuple):
     entry: TensorEntry
 
 
+def has_one_schedule(stored_values: Sequence[dict[str, Any]]) -> bool:
+    """Return whether the stages of an export agree, as the schedule rule makes them."""
+    schedules = [[*map(omit_members, stored["groups"]), stored["scheduler"]] for stored in stored_values]
+    return all(
+        COMPUTE_VERSION_KEY in stored
+        and has_schedule(stored)
+        and SCHEDULE_RANK_KEY not in stored
+        and are_values_equal(schedule, schedules[0])
+        for stored, schedule in zip(stored_values, schedules, strict=True)
+    )
+
+
 class Resplit:
     """Creates the argument of `StageState.initialize_successor`."""
 
@@ -47,10 +59,7 @@ class Resplit:
         }
         self._attributes = AttributeMerger(state, other_layers)
         self._is_current = COMPUTE_VERSION_KEY in self._stored_values[0]
-        groups = [list(map(omit_members, stored["groups"])) for stored in self._stored_values]
-        self._has_one_schedule = self._is_current and all(
-            are_values_equal(item, groups[0]) for item in groups
-        )
+        self._has_one_schedule = has_one_schedule(self._stored_values)
 
     def create_image(self) -> StateImage:
         state, reader, trailers, sources = self._state, self._reader, self._trailers, self._sources

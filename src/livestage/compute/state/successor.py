@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from livestage.compute.state.resplit import Resplit, has_moved_attributes
+from livestage.compute.state.resplit import Resplit, has_moved_attributes, has_one_schedule
 from livestage.compute.state.revision_merge import BASELINE_KEY, RevisionContext
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.state.upgrade import COMPUTE_VERSION_KEY, import_legacy_conversion
@@ -27,10 +27,17 @@ def has_same_tensors(
     return stored == [name for name in names if name in stored or name not in new_names]
 
 
-def read_successor_image(
+def initialize_successor(
+    state: StageState, config: JobConfig, context: RevisionContext, reader: SnapshotReader
+) -> None:
+    stored_values = [decode_values(reader.get_trailer(stage).values) for stage in range(reader.stage_count)]
+    image = _read_image(state, config, context, reader)
+    state.initialize_successor(image, reader.step or 0, has_one_schedule(stored_values))
+
+
+def _read_image(
     state: StageState, config: JobConfig, context: RevisionContext, reader: SnapshotReader
 ) -> StateImage:
-    """Return the argument of `StageState.initialize_successor`."""
     stage, values = context.stage, decode_values(reader.get_trailer(0).values)
     other_layers = list_other_layers(config, stage)
     all_names = {name for index in range(reader.stage_count) for name in reader.list_module_tensors(index)}
