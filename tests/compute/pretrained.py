@@ -135,3 +135,18 @@ class LoadedClassifier(LoadedLanguageModel):
 
     def compute_loss(self, output, batch):
         return output.logits.square().mean()
+
+
+class DynamicRopeModel(LanguageModel):
+    """Its rotary embedding recomputes its frequencies for a sequence longer than `max_length`."""
+
+    def __init__(self, max_length):
+        self.max_length = max_length
+
+    def build_module(self):
+        parameters = {"rope_type": "dynamic", "factor": 2.0, "rope_theta": 1e4}
+        config = create_config("llama", tie_word_embeddings=False, rope_parameters=parameters)
+        config.max_position_embeddings = self.max_length
+        return transformers.AutoModelForCausalLM.from_config(config)
+
+    build_unsplit = build_module

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from livestage.compute.model import load_model
 from livestage.protocol.config_files import load_config
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 from livestage.replay import replay_log
 from livestage.testbed.cluster import LocalCluster
@@ -132,3 +133,20 @@ def test_new_head_of_from_pretrained_without_kernels_is_accepted(tmp_path, pretr
     pretrained.LanguageModel().build_module().save_pretrained(tmp_path)
     model, options = f"{pretrained.__name__}:LoadedClassifier", {"directory": str(tmp_path)}
     start_pipeline(replace(LANGUAGE_JOB, model=model, stage_count=2, options=options))
+
+
+REPLACED_BUFFER = pytest.mark.xfail(
+    strict=True,
+    raises=InvalidInputError,
+    reason="the trace sees no use of the buffer that `forward` replaces",
+)
+
+
+@pytest.mark.parametrize("max_length", [9, pytest.param(5, marks=REPLACED_BUFFER)])
+def test_dynamic_rope_trains_as_unsplit(tmp_path, max_length):
+    from tests.compute import pretrained
+
+    model = f"{pretrained.__name__}:DynamicRopeModel"
+    job = replace(LANGUAGE_JOB, model=model, stage_count=3, options={"max_length": max_length})
+    batches = [pretrained.create_token_batch(length, length=length) for length in (7, 12, 4, 14)]
+    assert_equals_unsplit(start_pipeline(job), batches, tmp_path)

@@ -72,6 +72,7 @@ class FaultyLinear(nn.Linear):
 
 class FaultyModel(PipelineModel):
     source_modules = (__name__,)
+    allows_microbatch_effects = True  # It reads only the fault.
 
     def __init__(self, optimizer):
         self.optimizer = optimizer

@@ -13,7 +13,7 @@ import numpy
 import torch
 from torch import nn
 
-from livestage.compute.model import PipelineModel, split_sequential
+from livestage.compute.model import PipelineModel, map_gradient, split_sequential
 
 WARM_UP_STEP_COUNT = 10_000
 MICROBATCH_COUNT = 2
@@ -50,16 +50,16 @@ class Block(nn.Module):
     def forward(self, inputs):
         step = int(self.rest[0].num_batches_tracked) // MICROBATCH_COUNT + 1
         wait_at_gate(self.gate_directory, "forward", step, self.first.weight)
-        hidden = self.first(inputs)
-        if hidden.requires_grad:
-            hidden.register_hook(
-                lambda _: wait_at_gate(self.gate_directory, "backward", step, self.first.weight)
-            )
+        hidden = map_gradient(
+            self.first(inputs),
+            lambda _: wait_at_gate(self.gate_directory, "backward", step, self.first.weight),
+        )
         return self.rest(hidden)
 
 
 class GatedModel(PipelineModel):
     source_modules = (__name__,)
+    allows_microbatch_effects = True  # The gates and the range test change no result.
 
     def __init__(self, gate_directory, width, hidden_width):
         self.gate_directory, self.width, self.hidden_width = gate_directory, width, hidden_width

@@ -14,6 +14,7 @@ from torch import nn
 
 from livestage.compute.manifest import build_manifest
 from livestage.compute.model import ModuleModel, split_sequential
+from livestage.compute.partition.planning import resolve_stage_layers
 from livestage.feed.sources import FileSource
 from livestage.forecasting.evaluation import load_forecaster
 from livestage.forecasting.jobs import create_forecaster_job
@@ -26,6 +27,7 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 from tests.commands import read_json, run_command
 from tests.compute.composed import start_pipeline
+from tests.compute.pipeline import LocalPipeline
 from tests.feed.receivers import create_test_batcher
 
 ROOT = Path(__file__).parents[2]
@@ -217,6 +219,12 @@ def test_forecast_has_the_trained_value_of_a_buffer_that_starts_as_none(tmp_path
     assert errors.mean() == pytest.approx(pipeline.run_step(batch).loss, rel=1e-4)
 
 
+def start_legacy_pipeline(job):
+    """Only earlier releases train attributes and non-persistent buffers."""
+    job = replace(job, compute_version=2, build_version=2, training_mode=True, fused_recurrence=True)
+    return LocalPipeline(resolve_stage_layers(job))
+
+
 class TransientState(nn.Module):
     """Keeps state of the given `kind` outside its `state_dict`."""
 
@@ -263,7 +271,7 @@ class TransientModuleForecaster(TransientForecaster, ModuleModel):
 def test_forecast_has_the_trained_state_outside_the_state_dict(tmp_path, data_path, model_class, kind):
     job = replace(create_job(kind=kind), model=f"{__name__}:{model_class.__name__}", microbatch_count=1)
     save_config(job_path := tmp_path / "job.toml", job)
-    pipeline = start_pipeline(job)
+    pipeline = start_legacy_pipeline(job)
     pipeline.run_step(decode_batch(list_batches(job, data_path, 1)[0]))
     pipeline.export(weights := tmp_path / "weights")
     pipeline.export(full_state := tmp_path / "full_state", full_state=True)
@@ -320,27 +328,32 @@ class LateForecaster(FeatureForecaster):
         return torch.optim.lr_scheduler.LambdaLR(optimizer, compute_factor)
 
 
-MISSED_BRANCH = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the trial misses the branch"
-)
+@pytest.mark.parametrize("kind", ["once", "rare"])
+def test_state_that_a_weights_only_export_would_lack_halts_the_job(data_path, kind):
+    job = replace(create_job(kind=kind), model=f"{__name__}:CountingForecaster", stage_count=1)
+    pipeline = start_pipeline(job)
+    with pytest.raises(InvalidInputError, match=r"rule 'state': .*module\.gain"):
+        for batch in list_batches(job, data_path, 5):
+            pipeline.run_step(decode_batch(batch))
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        *("late", "buffer", "assigned_buffer", "gated", "scheduler"),
-        *(pytest.param(kind, marks=MISSED_BRANCH) for kind in ("once", "rare")),
-    ],
-)
+class CountingForecaster(LateForecaster):
+    def build_stage(self, stage, stage_count):
+        layer = LateGain(self.kind)
+        layer.register_buffer("count", layer.count, persistent=True)
+        return layer
+
+
+@pytest.mark.parametrize("kind", ["late", "buffer", "assigned_buffer", "gated", "scheduler"])
 def test_weights_only_export_without_late_state_is_refused(tmp_path, data_path, kind):
     name, stage_count = ("TransientForecaster", 2) if kind == "late" else ("LateForecaster", 1)
     job = replace(
         create_job(kind=kind), model=f"{__name__}:{name}", microbatch_count=1, stage_count=stage_count
     )
     save_config(job_path := tmp_path / "job.toml", job)
-    pipeline = start_pipeline(job)
+    pipeline = start_legacy_pipeline(job)
     for batch in list_batches(job, data_path, 5):
-        if pipeline.step == 3 and kind != "rare":
+        if pipeline.step == 3:
             load_forecaster(pipeline.export(tmp_path / "early_snapshot"), job_path)
         pipeline.run_step(decode_batch(batch))
     pipeline.export(snapshot := tmp_path / "snapshot")
@@ -355,7 +368,7 @@ def test_forecast_omits_the_state_of_the_training_rows(tmp_path, data_path, mode
     for name in (kind, f"carried_{kind}"):
         job = replace(create_job(kind=name), model=f"{__name__}:{model_class.__name__}", microbatch_count=1)
         save_config(job_path := tmp_path / f"{name}.toml", job)
-        pipeline = start_pipeline(job)
+        pipeline = start_legacy_pipeline(job)
         pipeline.run_step(decode_batch(list_batches(job, data_path, 1)[0]))
         pipeline.export(full_state := tmp_path / name, full_state=True)
         forecasts.append(load_forecaster(full_state, job_path).predict_values(history))
@@ -392,7 +405,7 @@ def train_one_step(model_class, tmp_path, data_path, **options):
     model = f"{__name__}:{model_class.__name__}"
     job = replace(create_job(**options), model=model, microbatch_count=1, stage_count=1)
     save_config(job_path := tmp_path / "job.toml", job)
-    (pipeline := start_pipeline(job)).run_step(decode_batch(list_batches(job, data_path, 1)[0]))
+    (pipeline := start_legacy_pipeline(job)).run_step(decode_batch(list_batches(job, data_path, 1)[0]))
     return pipeline, job_path
 
 

@@ -10,6 +10,7 @@ POISON_MESSAGE = "<img src=x id=injected> is out of range"
 
 class Regressor(PipelineModel):
     source_modules = (__name__,)
+    allows_microbatch_effects = True  # The range test changes no result.
 
     def build_stage(self, stage, stage_count):
         layers = [lambda: nn.Linear(8, 128), lambda: nn.Linear(128, 128), nn.ReLU, lambda: nn.Linear(128, 1)]

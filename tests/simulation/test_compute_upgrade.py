@@ -1,6 +1,5 @@
 """The leader gives a job of an earlier release the current `compute_version`."""
 
-import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 

@@ -1,0 +1,87 @@
+# A contract for model code
+
+## The problem
+
+`check` compared a split model with the unsplit one on the example batch, for a few steps. Guards covered what it missed: searches of the source for
+counters and logs, repeated steps for global caches, scaled inputs for accumulators, enlarged gradients for clips. Each guard had a further case. While they
+were added, the list of models that train wrongly with no error grew from 9 rows to 28. Nearly every row had the same form: "in a branch that the
+example batch misses".
+
+Split and unsplit training agree if model code is a function of its arguments, parameters, buffers and default generators. The guards sampled the
+consequences of that premise. `compute_version = 3` enforces the premise in every step. [The manual](../docs/models.md#the-contract) has the six rules.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More guards | 9 rows became 28. Of 28 further constructs, most of which start after `check`, 20 trained wrongly with no error |
+| Capture a graph with `torch.export` | It failed on 7 of 40 `transformers` configurations and on both built-in forecasters. It also freezes counters and `random` draws without an error |
+| Enforce the premise | Chosen. Its first draft left 3 of the 28 further constructs wrong |
+
+## State
+
+A snapshot of everything that the model reaches is compared after each pass, and around each layer that a later stage only replays. Lists and dicts are
+compared by identity in one `map` call. A constant tensor is hashed once a step, and in between only if its version counter has changed. A native object is
+compared by its pickled form, so a constant `DataFrame` needs no declaration.
+
+The first draft refused `self.attention = weights`. Three ways to allow it were considered:
+
+| Option | Why not, or why |
+|---|---|
+| Names from the bytecode that assigns them | `self.scale`, set in `reset_parameters` and read in `forward`, would be refused. It is another guess |
+| Names that `check` saw, in the manifest | A write in a rare branch would halt, and the upgrade would need a trial |
+| Observe reads and writes, and remember the written names | Chosen |
+
+A read and a write can be in different stages and steps, so the names must be state, and must travel. The image stores a marker for each, every payload
+lists them, and shards keep the union. One case needed a further bit for each name: `forward` sets `self.total = 0`, a layer adds to it, and `forward` reads it.
+A later stage repeats the assignment without the layer, so its own write must not count. `weight_norm` and `prune` need no special case: they assign the
+weight before they read it.
+
+A snapshot shows what has changed, but not where. An observed attribute has its exact line. For a container or a global, the message has the line
+that mentions most of the path, which can be a read.
+
+## Rows
+
+With 7 or 11 rows, a dimension that the count divides is the rows, so an operator's shapes tell whether it combines them. A finding must hold for both counts.
+
+The first draft reported every combination. That refused, with shards, a module that returns its own loss, and a logged mean. Now a result without rows is
+only marked, and counts once it reaches a tensor with rows or another stage. It also attributed PyTorch's own reads to the caller, so that
+`nn.TransformerEncoder` with a causal mask and `torch.distributions` would have had one microbatch. Only a read directly in the user's code counts now. The
+reading methods of `Tensor` and the functions of `random` are replaced, since a function mode or a profiler in every step would slow every operator.
+
+A branch on a shape can reach code that `check` did not run. For a step with a new shape:
+
+| Option | Why not, or why |
+|---|---|
+| Send passes with 7 and 11 rows through the pipeline | Payloads must be equal among holders, and "new" is a property of a process |
+| Build all stages in one worker | Minutes for a large model |
+| Shapes alone, with the step's row count | With 4 rows, a width of 8 looks like rows, and a length of 4 halts a correct job |
+| Follow the row dimension from the inputs | Chosen. It is kept for each storage as the extent of that dimension, so views need no rule |
+
+That audit is an extra, discarded pass: some of PyTorch's composite operators choose other kernels under a dispatch mode, and holders must agree whether or not they
+ran it. It starts only from a first dimension, so it misses a new branch in a stage that receives time-major activations. The manual states that.
+
+The mean scalers of `transformers`' time series models give a series without observed values the batch's scale. They are audited unless their mask is a
+constant, so PatchTST without a mask keeps its microbatches.
+
+`compute_loss_weight` is verified by joining a microbatch's output with the rows of the heaviest microbatch: its gradient must shrink by the declared share.
+A loss that draws random numbers is not verified, because the two calls draw differently.
+
+## Measured
+
+Of 39 small `transformers` configurations in three stages, 38 give the weights of `4c704af5` bit for bit after three steps, with the same split and microbatch count.
+35 of them keep four microbatches. Informer, Autoformer and TimeSeriesTransformer get one. Both versions refuse the 39th, a Llama whose dynamic RoPE grows on the example batch.
+
+CPU time of one run on a shared core, for the three-stage test models of width 6, whose operators cost almost nothing:
+
+| | `4c704af5` | Contract |
+|---|---|---|
+| `build_manifest`, `nn.Sequential` | 1.59 s | 0.94 s |
+| `build_manifest`, `ModuleModel` | 3.27 s | 1.80 s |
+| A step of all stages with four microbatches, `nn.Sequential` | 19 ms | 26 ms |
+| The same, `ModuleModel` | 35 ms | 41 ms |
+
+## What no rule can see
+
+State in a file, in the environment or in another library's globals is outside the snapshot, and a declaration can be false. Deciding whether arbitrary code
+depends on those is the halting problem. The acceptance test stays as an independent check on the example batch.
