@@ -8,9 +8,10 @@ from torch import nn
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.model import PipelineModel
 from livestage.compute.state.attribute_values import DISCARDED, decode_attribute
+from livestage.compute.state.image_values import ATTRIBUTES_KEY
 from livestage.compute.state.object_graph import Change, ObjectGraph
 from livestage.compute.state.resplit_attributes import add_root_paths, normalize_path, read_attribute_tensors
-from livestage.compute.state.stage_state import ATTRIBUTES_KEY, MODEL_ROOT
+from livestage.compute.state.stage_state import MODEL_ROOT
 from livestage.compute.state.values import decode_values
 from livestage.compute.tensors import TORCH_DTYPES, read_tensor_bytes
 from livestage.storage.snapshots import SnapshotReader

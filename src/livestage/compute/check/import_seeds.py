@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from livestage.compute.check.trial import free_stage
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.model import seeding_module_names
-from livestage.compute.state.revision_merge import BASELINE_KEY
+from livestage.compute.state.image_values import BASELINE_KEY
 from livestage.compute.state.values import decode_values
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig

@@ -17,14 +17,13 @@ from livestage.compute.contract.parameter_states import ParameterStates, StateSu
 from livestage.compute.state.attribute_values import decode_attribute
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
 from livestage.compute.state.groups import merge_groups, omit_members
+from livestage.compute.state.image_values import NO_SCHEDULE_RANK
 from livestage.compute.state.object_graph import MISSING, SCHEDULE_ROOTS, ContainerNode, TrainableNode
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.values import decode_values, encode_values
 from livestage.compute.tensors import PayloadLayout
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import CorruptDataError
-
-NO_SCHEDULE_RANK = 0
 
 
 class StageSchedule(Struct, array_like=True):

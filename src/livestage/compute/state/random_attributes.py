@@ -8,7 +8,8 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from livestage.compute.state.baseline import Baseline, list_stored_prefixes
-from livestage.compute.state.revision_merge import BASELINE_KEY, NewBuild, create_random_attribute_error
+from livestage.compute.state.image_values import BASELINE_KEY
+from livestage.compute.state.revision_merge import NewBuild, create_random_attribute_error
 from livestage.compute.state.stage_state import StageState
 from livestage.compute.state.values import decode_values
 from livestage.protocol.job import JobConfig

@@ -7,17 +7,20 @@ from msgspec.structs import replace
 
 from livestage.compute.state.baseline import Baseline
 from livestage.compute.state.groups import omit_members
-from livestage.compute.state.object_graph import GROUPS_ROOT, SCHEDULE_ROOTS
-from livestage.compute.state.resplit_attributes import AttributeMerger
-from livestage.compute.state.revision_merge import (
+from livestage.compute.state.image_values import (
+    ATTRIBUTES_KEY,
     BASELINE_KEY,
+    COMPUTE_VERSION_KEY,
     EMPTY_OPTIMIZER_KEY,
     REGROUPED_KEY,
+    SCHEDULE_RANK_KEY,
     UNSCHEDULED_KEY,
     UPDATE_COUNT_KEY,
+    has_schedule,
 )
-from livestage.compute.state.stage_state import ATTRIBUTES_KEY, SCHEDULE_RANK_KEY, StageState, has_schedule
-from livestage.compute.state.upgrade import COMPUTE_VERSION_KEY
+from livestage.compute.state.object_graph import GROUPS_ROOT, SCHEDULE_ROOTS
+from livestage.compute.state.resplit_attributes import AttributeMerger
+from livestage.compute.state.stage_state import StageState
 from livestage.compute.state.values import ExactValues, are_values_equal, decode_values, encode_values
 from livestage.compute.tensors import read_tensor_bytes
 from livestage.protocol.errors import InvalidInputError

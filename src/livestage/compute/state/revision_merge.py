@@ -28,6 +28,7 @@ from livestage.compute.state.groups import (
     merge_group,
     merge_groups,
 )
+from livestage.compute.state.image_values import BASELINE_KEY, REGROUPED_KEY, UNSCHEDULED_KEY
 from livestage.compute.state.images import ImageBuffer
 from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import SCHEDULE_ROOTS, SCHEDULER_ROOT, ContainerNode, list_items
@@ -39,17 +40,6 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, LegacyRevision
 from livestage.protocol.revisions import apply_patch
 from livestage.storage.state_layout import TensorEntry
-
-BASELINE_KEY = "baseline"
-"""In an image's values: an encoded `Baseline`."""
-UNSCHEDULED_KEY = "unscheduled"
-"""In an image's values: the keys of parameter groups that code other than the scheduler has changed."""
-UPDATE_COUNT_KEY = "updates"
-"""In an image's values: the applied updates, with those of a predecessor job."""
-EMPTY_OPTIMIZER_KEY = "empty_optimizer"
-"""In an image's values, if `StageOptimizer.has_empty_optimizer`."""
-REGROUPED_KEY = "regrouped"
-"""In the values that a new split assembles: the groups are those of several stages."""
 
 
 class NewBuild(NamedTuple):

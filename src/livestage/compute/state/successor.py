@@ -2,10 +2,11 @@
 
 from collections.abc import Collection
 
+from livestage.compute.state.image_values import BASELINE_KEY, COMPUTE_VERSION_KEY
 from livestage.compute.state.resplit import Resplit, has_moved_attributes, has_one_schedule
-from livestage.compute.state.revision_merge import BASELINE_KEY, RevisionContext
+from livestage.compute.state.revision_merge import RevisionContext
 from livestage.compute.state.stage_state import StageState
-from livestage.compute.state.upgrade import COMPUTE_VERSION_KEY, import_legacy_conversion
+from livestage.compute.state.upgrade import import_legacy_conversion
 from livestage.compute.state.values import decode_values
 from livestage.protocol.job import JobConfig
 from livestage.protocol.state import StateImage

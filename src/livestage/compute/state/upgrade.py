@@ -11,6 +11,7 @@ import torch
 from livestage.compute.contract.errors import ContractError
 from livestage.compute.state.attribute_values import decode_attribute
 from livestage.compute.state.attributes import StoredAttributes
+from livestage.compute.state.image_values import ATTRIBUTES_KEY
 from livestage.compute.state.images import assemble_image
 from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import ObjectGraph
@@ -20,11 +21,6 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.state import StateImage
 from livestage.storage.state_layout import TensorEntry, TensorKind, read_trailer
-
-ATTRIBUTES_KEY = "attributes"
-"""In an image's values, if any attribute has changed."""
-COMPUTE_VERSION_KEY = "compute_version"
-"""In an image's values, from version 3."""
 
 
 def import_legacy_conversion() -> ModuleType:

@@ -12,7 +12,8 @@ from torch.nn.modules.batchnorm import _NormBase
 
 from livestage.compute.state.attribute_values import decode_attribute
 from livestage.compute.state.attributes import StoredAttributes
-from livestage.compute.state.stage_state import ATTRIBUTES_KEY, StageState
+from livestage.compute.state.image_values import ATTRIBUTES_KEY
+from livestage.compute.state.stage_state import StageState
 from livestage.compute.state.values import decode_values, encode_values
 from livestage.compute.tensors import read_tensor_bytes, view_as_bytes
 from livestage.protocol.errors import CorruptDataError

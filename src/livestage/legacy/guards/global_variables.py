@@ -9,8 +9,11 @@ from typing import Any
 
 from torch import nn
 
+from livestage.compute.guards.cache_code import ALL_OFFSETS, find_filling_offsets
 from livestage.compute.guards.generators import Generator
 from livestage.compute.guards.interception import rebind_imported_functions
+from livestage.compute.guards.logged_values import _FlowSearch
+from livestage.compute.guards.source_index import SourceIndex
 from livestage.compute.model import PipelineModel
 from livestage.compute.sources import list_source_modules
 from livestage.compute.state.object_graph import (
@@ -19,9 +22,6 @@ from livestage.compute.state.object_graph import (
     ObjectGraph,
     get_user_package,
 )
-from livestage.legacy.guards.cache_code import ALL_OFFSETS, find_filling_offsets
-from livestage.legacy.guards.logged_values import LoggedValues
-from livestage.legacy.guards.source_index import SourceIndex
 
 _MEMOIZED_FUNCTION_TYPE = type(functools.cache(int))
 
@@ -62,7 +62,7 @@ class GlobalVariables:
         self._module_names |= {name for name in list(sys.modules) if f"{name}.".startswith(prefixes)}
         rebind_imported_functions(self._module_names)
         self.get_source_index = functools.cache(functools.partial(SourceIndex, self._module_names))
-        self.logged_values = LoggedValues(self.get_source_index)
+        self._is_logged = functools.cache(self._follow_variable)
         self._graph = _GlobalGraph(self._module_names, self.packages, is_extended)
         self._memoized_functions = {
             path: value
@@ -124,14 +124,19 @@ class GlobalVariables:
     def _find_effective_changes(self) -> list[Change]:
         return [change for change in self.find_changes() if not self._is_inert(change)]
 
+    def _follow_variable(self, name: str) -> bool:
+        """Return whether the global variables and class attributes called `name` are only logged."""
+        index = self.get_source_index()
+        return bool(index.mentions[name]) and _FlowSearch(index).follow_variable(name)
+
     def _is_inert(self, change: Change) -> bool:
         name = change.path.rpartition(".")[2]
         if name.endswith("__") or isinstance(change.value, types.ModuleType):
             return True  # Python's own, such as `__warningregistry__` or a newly imported submodule.
         target = change.node.target
         if change.name is not None:  # A library may read the attributes of any other object.
-            return isinstance(target, type | types.ModuleType) and self.logged_values.contains_variable(name)
-        return self.logged_values.contains_variable(name)
+            return isinstance(target, type | types.ModuleType) and self._is_logged(name)
+        return self._is_logged(name)
 
     def discard_graph_tensors(self) -> None:
         """An aborted step may have left auxiliary losses in a list, which the next step would add."""

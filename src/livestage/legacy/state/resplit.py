@@ -4,9 +4,9 @@ from collections.abc import Collection, Sequence
 from typing import Any
 
 from livestage.compute.state.groups import Group
+from livestage.compute.state.image_values import BASELINE_KEY
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.resplit import Resplit
-from livestage.compute.state.revision_merge import BASELINE_KEY
 from livestage.compute.state.values import encode_values
 from livestage.legacy.state.reconfiguration import select_running_values
 from livestage.legacy.state.stage_state import LegacyStageState

@@ -18,18 +18,16 @@ from livestage.compute.state.groups import (
     find_changed_keys,
     merge_groups,
 )
-from livestage.compute.state.images import ImageBuffer
-from livestage.compute.state.module_state import ModuleState
-from livestage.compute.state.optimizer import StageOptimizer
-from livestage.compute.state.revision_merge import (
+from livestage.compute.state.image_values import (
     BASELINE_KEY,
     REGROUPED_KEY,
     UNSCHEDULED_KEY,
     UPDATE_COUNT_KEY,
-    Differences,
-    RevisionContext,
-    RevisionMerge,
 )
+from livestage.compute.state.images import ImageBuffer
+from livestage.compute.state.module_state import ModuleState
+from livestage.compute.state.optimizer import StageOptimizer
+from livestage.compute.state.revision_merge import Differences, RevisionContext, RevisionMerge
 from livestage.compute.state.values import decode_values
 from livestage.legacy.state.estimates import (
     count_optimizer_steps,

@@ -16,18 +16,15 @@ from livestage.compute.state.assigned_buffers import AssignedBuffers
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
 from livestage.compute.state.baseline import Baseline, InitialValues
 from livestage.compute.state.groups import find_unscheduled_keys
-from livestage.compute.state.object_graph import ObjectGraph
-from livestage.compute.state.revision_merge import (
-    BASELINE_KEY,
-)
-from livestage.compute.state.stage_state import (
+from livestage.compute.state.image_values import (
     ATTRIBUTES_KEY,
-    MODEL_ROOT,
+    BASELINE_KEY,
+    COMPUTE_VERSION_KEY,
     REVISION_KEY,
-    StageState,
     read_attributes,
 )
-from livestage.compute.state.upgrade import COMPUTE_VERSION_KEY
+from livestage.compute.state.object_graph import ObjectGraph
+from livestage.compute.state.stage_state import MODEL_ROOT, StageState
 from livestage.compute.state.values import decode_values, encode_values
 from livestage.legacy.guards.global_variables import GlobalVariables
 from livestage.legacy.state.optimizer import LegacyStageOptimizer
