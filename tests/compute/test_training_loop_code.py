@@ -1,5 +1,8 @@
 """Code of the optimizer, the loss or `get_inputs` that is inactive on the example batch."""
 
+from msgspec import UNSET
+from livestage.protocol.config_files import save_config
+from tests.commands import run_command
 import argparse
 import copy
 import optparse
@@ -241,6 +244,22 @@ def test_learning_rate_scale_is_refused_if_it_could_scale_a_weight_constraint(ki
     assert build_manifest(job).has_custom_update
     with pytest.raises(InvalidInputError, match="run `livestage learning-rate --scale 1`"):
         LocalPipeline(job).run_step(BATCHES[0], learning_rate_scale=3.0)
+
+
+@pytest.mark.cluster
+def test_scale_of_1_ends_the_halt_of_a_scale_that_the_leader_accepted(tmp_path):
+    """The manifest of an upgraded job does not say that its optimizer has hooks."""
+    manifest = replace(build_manifest(create_job(Constrained, kind="post")), has_custom_update=UNSET)
+    with LocalCluster(tmp_path / "cluster", manifest, 4) as cluster:
+        cluster.client.scale_learning_rate(0.5)
+        step = cluster.client.submit_batch(BATCHES[0], "feed", 1)
+        assert "learning-rate --scale 1" in cluster.wait_for_status(lambda status: status.halt).halt.detail
+        assert cluster.client.scale_learning_rate(1.0) == step
+        cluster.wait_for_step(step)
+        save_config(path := tmp_path / "job.toml", manifest.config)
+        run_command("update", path, cluster=cluster)
+        with pytest.raises(InvalidInputError, match="change the rate with `livestage update`"):
+            cluster.client.scale_learning_rate(0.5)
 
 
 class InputScale(Base):

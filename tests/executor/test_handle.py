@@ -368,7 +368,7 @@ def test_sharded_steps_have_the_bits_of_an_executor_in_this_process():
             executor.load_sum(0, actual.sums[0][0][:-1])
 
 
-def test_ping_changes_no_result_and_uses_a_method_of_earlier_releases(stages, monkeypatch):
+def test_ping_changes_no_result(stages, monkeypatch):
     executor, methods, send_request = stages[0], [], ExecutorProcess.send_request
 
     def record_request(process, method, *arguments, **keywords):
@@ -382,7 +382,7 @@ def test_ping_changes_no_result_and_uses_a_method_of_earlier_releases(stages, mo
     monkeypatch.setattr(ExecutorProcess, "send_request", record_request)
     monkeypatch.setattr(executor, "backward", run_backward)
     assert run_step(stages, 1) == run_step(create_local_stages(create_job()), 1)
-    assert methods[methods.index("backward") - 1] == "begin_step"
+    assert methods[methods.index("backward") - 1] == "ping"
 
 
 @pytest.mark.parametrize(

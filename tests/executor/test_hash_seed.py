@@ -121,11 +121,11 @@ def test_successor_of_an_export_without_a_hash_seed_has_that_of_its_command(monk
     assert build_manifest(replace(job, initial_snapshot=str(path))).fingerprint["PYTHONHASHSEED"] == "42"
 
 
-@pytest.mark.parametrize(("origin", "expected"), [("new", "42"), ("upgraded", None)])
-def test_update_changes_no_hash_seed(monkeypatch, origin, expected):
+@pytest.mark.parametrize("origin", ["new", "upgraded"])
+def test_update_records_the_hash_seed_that_the_job_has_used(monkeypatch, origin):
     manifest = create_manifest(monkeypatch, "42", origin)
     revised = build_revised_manifest(manifest, manifest.config)
-    assert revised.fingerprint.get("PYTHONHASHSEED") == expected
+    assert revised.fingerprint["PYTHONHASHSEED"] == "42"
 
 
 def test_command_with_another_hash_seed_is_refused(monkeypatch, tmp_path):
