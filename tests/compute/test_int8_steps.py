@@ -48,7 +48,7 @@ class Variant(nn.Module):
 class WideRegressor(Regressor):
     def __init__(self, kind, optimizer):
         super().__init__(optimizer)
-        self.kind = kind
+        self.kind, self.allows_microbatch_effects = kind, kind == "derivative"
 
     def build_unsplit(self):
         layers = nn.Linear(4, WIDTH), nn.Linear(WIDTH, WIDTH), Variant(self.kind), nn.Linear(WIDTH, 1)

@@ -86,7 +86,7 @@ def test_auxiliary_loss_that_cannot_reach_the_last_stage_is_refused(channel, mes
     ("channel", "message"),
     [
         ("list", "changes module.0.losses"),
-        ("module", "stage 0 changes SharedObject.Writer.loss and stage 2 reads it"),
+        ("module", r"stage 2: .* reads \S+ ?\S*\.loss, which another stage writes"),
         ("view", "stage.0.transposed is a view of a parameter"),
     ],
 )

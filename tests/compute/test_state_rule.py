@@ -316,6 +316,41 @@ def test_buffer_of_the_loss_that_another_stage_reads_is_refused():
         start_pipeline(create_job(CountingLoss, is_read_by_inputs=True))
 
 
+class ContextLayer(Dense):
+    def __init__(self, context, is_writer):
+        super().__init__()
+        self.context, self.is_writer = context, is_writer
+
+    def forward(self, values):
+        if self.is_writer:
+            self.context.scale = values.std()
+        return super().forward(values) * (self.context.scale if values.max() > 4 else 1)
+
+
+class SharedContext(Sequence):
+    def build_unsplit(self):
+        context = nn.Module()
+        context.scale = 1.0
+        return nn.Sequential(ContextLayer(context, True), ContextLayer(context, False))
+
+
+class RareStatistics(Sequence):
+    def build_unsplit(self):
+        self.normalization = nn.BatchNorm1d(3)
+        return nn.Sequential(self.normalization, Dense())
+
+    def compute_loss(self, output, batch):
+        scale = self.normalization.running_var.mean() if is_rare(batch["features"]) else 1
+        return super().compute_loss(output * scale, batch)
+
+
+@pytest.mark.parametrize(("model", "name"), [(SharedContext, "scale"), (RareStatistics, "running_var")])
+def test_rare_read_of_a_module_that_another_stage_has_changed_halts(model, name):
+    pipeline = start_pipeline(create_job(model))
+    with pytest.raises(InvalidInputError, match=rf"{LINE} reads \S+\.{name}, which another stage writes"):
+        pipeline.run_step(BATCHES[1])
+
+
 class Hooking(Pair):
     def __init__(self, kind):
         super().__init__()

@@ -335,6 +335,7 @@ def test_state_that_a_weights_only_export_would_lack_halts_the_job(data_path, ki
     with pytest.raises(InvalidInputError, match=r"rule 'state': .*module\.gain"):
         for batch in list_batches(job, data_path, 5):
             pipeline.run_step(decode_batch(batch))
+        pipeline.run_step(pipeline.executors[0].built.model.create_example_batch())
 
 
 class CountingForecaster(LateForecaster):

@@ -1,78 +1,70 @@
-"""Finds the buffers of the user's modules that a step writes."""
+"""Finds the buffers that a step writes."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import torch
-from torch import nn
 from torch.nn.modules.batchnorm import _NormBase
 
-from livestage.compute.contract.errors import AUDITED_PACKAGES, get_package
 from livestage.compute.contract.frozen_objects import hash_tensor
+from livestage.compute.contract.object_copies import MODEL_PREFIX, ObjectCopy, is_user_module
 
-_CONTAINER_MODULES = (nn.Module.__module__, nn.Sequential.__module__, "livestage.compute.model")
-"""A buffer of their classes is one that the user has registered."""
 _RUNNING_STATISTICS = ("running_mean", "running_var", "num_batches_tracked")
 
 
-def _is_user_module(module: nn.Module) -> bool:
-    return get_package(type(module)) not in AUDITED_PACKAGES or type(module).__module__ in _CONTAINER_MODULES
-
-
 class BufferWrites:
-    def __init__(self, modules: Mapping[str, nn.Module], scratch_names: Collection[str]) -> None:
-        """A path that starts with `model.` is that of a module outside the stages, such as a loss."""
-        self._modules = {path: item for path, item in modules.items() if _is_user_module(item)}
+    def __init__(self, copies: Sequence[ObjectCopy], scratch_names: Collection[str]) -> None:
+        self._user_copies = [copy for copy in copies if is_user_module(copy.target)]
+        self._stored_copies = [copy for copy in copies if (copy.key or "").startswith(MODEL_PREFIX)]
         self._scratch_names = scratch_names
         self._scratch_buffers = [
-            (module, name, buffer, buffer.clone())
-            for module in modules.values()
-            for name, buffer in module._buffers.items()
-            if name in scratch_names and name in module._non_persistent_buffers_set
-            if type(buffer) is torch.Tensor
+            (copy.target, name, buffer, buffer.clone())
+            for copy in copies
+            for name, buffer in copy.target._buffers.items()
+            if self._is_scratch(copy, name) and type(buffer) is torch.Tensor
         ]
-        self._built_digests = self._hash_buffers()
+        self._built_digests = self._hash_stored_buffers()
         self.begin_step()
 
-    def _hash_buffers(self) -> dict[tuple[str, str], object]:
-        with torch._C.DisableTorchFunction():
-            return {
-                (path, name): hash_tensor(buffer) if type(buffer) is torch.Tensor and buffer.is_cpu else None
-                for path, module in self._modules.items()
-                for name, buffer in module._buffers.items()
-                if name not in self._scratch_names or name not in module._non_persistent_buffers_set
-                if name not in _RUNNING_STATISTICS or not isinstance(module, _NormBase)
-            }
+    def _is_scratch(self, copy: ObjectCopy, name: str) -> bool:
+        return name in self._scratch_names and name in copy.target._non_persistent_buffers_set
+
+    def _iterate_buffers(
+        self, copies: Iterable[ObjectCopy]
+    ) -> Iterator[tuple[ObjectCopy, str, torch.Tensor]]:
+        """Omit scratch buffers, and the placeholders for those of other stages."""
+        for copy in copies:
+            for name, buffer in copy.target._buffers.items():
+                if type(buffer) is torch.Tensor and buffer.is_cpu and not self._is_scratch(copy, name):
+                    yield copy, name, buffer
+
+    def _describe_user_buffers(self) -> dict[tuple[str, bool], object]:
+        """The identity and the version counter show a write that the example batch leaves without effect."""
+        return {
+            (f"{copy.path}.{name}", name not in copy.target._non_persistent_buffers_set): (
+                (hash_tensor(buffer), id(buffer), buffer._version)
+            )
+            for copy, name, buffer in self._iterate_buffers(self._user_copies)
+            if name not in _RUNNING_STATISTICS or not isinstance(copy.target, _NormBase)
+        }
+
+    def _hash_stored_buffers(self) -> dict[str, object]:
+        buffers = self._iterate_buffers(self._stored_copies)
+        return {f"{copy.key}.{name}": hash_tensor(buffer) for copy, name, buffer in buffers}
 
     def begin_step(self) -> None:
-        self._descriptions = self._describe_buffers()
-
-    def _describe_buffers(self) -> dict[tuple[str, str], object]:
-        """The identity and the version counter show a write that the example batch leaves without effect."""
-        descriptions = self._hash_buffers()
-        with torch._C.DisableTorchFunction():
-            for (path, name), digest in descriptions.items():
-                if digest is not None and (buffer := self._modules[path]._buffers[name]) is not None:
-                    descriptions[path, name] = digest, id(buffer), buffer._version
-        return descriptions
+        self._descriptions = self._describe_user_buffers()
 
     def list_new_writes(self) -> list[tuple[str, bool]]:
         """Return the path of each buffer that was written since the last call, and if it is persistent."""
-        previous, self._descriptions = self._descriptions, self._describe_buffers()
+        previous, self._descriptions = self._descriptions, self._describe_user_buffers()
         return [
-            (f"{path}.{name}", name not in self._modules[path]._non_persistent_buffers_set)
-            for (path, name), description in self._descriptions.items()
-            if description != previous.get((path, name))
+            key for key in previous | self._descriptions if previous.get(key) != self._descriptions.get(key)
         ]
 
     def list_shared_writes(self) -> dict[str, bool]:
-        """Return the buffers outside the stages that differ from the build. Each stage has its own copy."""
-        if not any(path.startswith("model.") for path, _ in self._descriptions):
-            return {}
-        return {
-            f"{path}.{name}": True
-            for (path, name), digest in self._hash_buffers().items()
-            if path.startswith("model.") and digest != self._built_digests.get((path, name))
-        }
+        """Return the changed buffers that the model object reaches. The other stages' copies are stale."""
+        digests = self._hash_stored_buffers()
+        return {path: True for path, digest in digests.items() if digest != self._built_digests.get(path)}
 
     def reset_scratch_buffers(self) -> None:
         for module, name, buffer, value in self._scratch_buffers:

@@ -7,13 +7,14 @@ every later read without an assignment fails, in any stage and step.
 
 import contextlib
 import sys
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 from types import CodeType
 from typing import Any
 
 from livestage.compute.contract.errors import ContractError, find_user_line, get_package
 from livestage.compute.contract.frozen_objects import is_same_value
+from livestage.compute.contract.object_copies import CLASS_PREFIX, ObjectCopy
 from livestage.compute.guards.attribute_access import intercept_attributes, observe_attributes
 from livestage.compute.partition.forward_run import active_run
 from livestage.compute.state.attribute_values import DISCARDED
@@ -24,14 +25,14 @@ STATE_REMEDY = "keep state in a persistent buffer, or name a cache or a log in s
 _BOUNDARY_REMEDY = "return the value from the layer"
 _FORWARDING_FUNCTIONS = frozenset({"__getattr__", "get_observed_attribute", "get_tracked_attribute"})
 WrittenAttributes = dict[str, bool]
-"""By path. True if the pass has written it in code that later stages do not repeat, such as a layer."""
+"""By `ObjectCopy.key` and name. True if the pass has written it in code that later stages do not repeat."""
 
 
 class _Owner:
     """The `AttributeObserver` of a module or of the model."""
 
-    def __init__(self, parent: "TransientAttributes", target: object, path: str, is_shared: bool) -> None:
-        self.path, self.is_shared, self.namespace = path, is_shared, vars(target)
+    def __init__(self, parent: "TransientAttributes", copy: ObjectCopy) -> None:
+        self.path, self.key, self.namespace = copy.path, copy.key, vars(copy.target)
         self.built = dict(self.namespace)
         self.reads: dict[str, tuple[CodeType, int]] = {}
         """Where this step first read each attribute that the same pass had not assigned."""
@@ -39,7 +40,7 @@ class _Owner:
         """Of this pass."""
         self.received: WrittenAttributes = {}
         """By name, what other stages have written."""
-        self._parent, self._is_of_library = parent, get_package(type(target)) == "transformers"
+        self._parent, self._is_of_library = parent, get_package(type(copy.target)) == "transformers"
 
     def record_read(self, name: str) -> None:
         if name in self.writes or name in self.reads:
@@ -60,22 +61,25 @@ class _Owner:
             self.writes.add(name)
         self._parent.record_write(self, name, is_repeated)
 
+    def get_shared_name(self, name: str) -> str | None:
+        """Return the name under which the other stages learn of a write. Each instance has its own mode."""
+        is_private = self.key is None or (self.key.startswith(CLASS_PREFIX) and name == "training")
+        return None if is_private else f"{self.key}.{name}"
+
     def describe_read(self, name: str) -> str:
         code, line = self.reads[name]
         return f"{code.co_qualname} ({Path(code.co_filename).name}:{line}) reads {self.path}.{name}"
 
 
 class TransientAttributes:
-    def __init__(
-        self, shared: Mapping[str, object], private: Mapping[str, object], scratch_names: Collection[str]
-    ) -> None:
-        """Both are objects by path. Every stage has a copy of those in `shared`, with the same path."""
+    def __init__(self, copies: Iterable[ObjectCopy], scratch_names: Collection[str]) -> None:
         self._scratch_names = scratch_names
         self._owners: dict[int, _Owner] = {}
-        for path, target in (*private.items(), *shared.items()):
-            intercept_attributes(type(target))
-            self._owners[id(target)] = _Owner(self, target, path, shared.get(path) is target)
-        self._shared_owners = {owner.path: owner for owner in self._owners.values() if owner.is_shared}
+        self._owners_by_key: dict[str | None, list[_Owner]] = {}
+        for copy in copies:
+            intercept_attributes(type(copy.target))
+            owner = self._owners[id(copy.target)] = _Owner(self, copy)
+            self._owners_by_key.setdefault(copy.key, []).append(owner)
         self._namespace_ids = {id(owner.namespace): owner for owner in self._owners.values()}
         self.begin_step(is_split=False)
 
@@ -86,14 +90,18 @@ class TransientAttributes:
         """True if the last assignment was in code that later stages repeat."""
         self._replaced_values: dict[tuple[_Owner, str], Any] = {}
         """Before the current layer."""
-        self._step_writes: WrittenAttributes = {}
+        self._step_writes: set[tuple[_Owner, str]] = set()
         self._written: WrittenAttributes = {}
         for owner in self._owners.values():
             for collection in (owner.reads, owner.writes, owner.received):
                 collection.clear()
-            if owner.is_shared:
-                names = (name for name, value in owner.namespace.items() if value is DISCARDED)
-                self._written |= {f"{owner.path}.{name}": False for name in names}
+            for name, value in owner.namespace.items():
+                if value is DISCARDED:
+                    self._add_written(owner, name, is_hidden=False)
+
+    def _add_written(self, owner: _Owner, name: str, is_hidden: bool) -> None:
+        if (shared_name := owner.get_shared_name(name)) is not None:
+            self._written[shared_name] = is_hidden or self._written.get(shared_name, False)
 
     @contextlib.contextmanager
     def observe_accesses(self) -> Iterator[None]:
@@ -113,7 +121,7 @@ class TransientAttributes:
         if name in owner.received and self._pass_writes.get((owner, name)) is not False:
             message = f"{read}, which another stage writes in its own copy; {_BOUNDARY_REMEDY}"
             self._violation = ContractError("boundary", message)
-        elif self._is_split and f"{owner.path}.{name}" in self._step_writes:
+        elif self._is_split and (owner, name) in self._step_writes:
             self._violation = UnsplittableError(
                 f"contract rule 'rows': {read}, which one microbatch has written"
             )
@@ -135,8 +143,8 @@ class TransientAttributes:
 
     def end_layer(self) -> None:
         for (owner, name), value in self._replaced_values.items():
-            if owner.is_shared and not is_same_value(owner.namespace.get(name, MISSING), value):
-                self._written[f"{owner.path}.{name}"] = True
+            if not is_same_value(owner.namespace.get(name, MISSING), value):
+                self._add_written(owner, name, is_hidden=True)
         self._replaced_values.clear()
 
     def end_pass(self) -> None:
@@ -147,9 +155,8 @@ class TransientAttributes:
                 if name in owner.reads:
                     raise self.record_violation(owner, name)
                 owner.namespace[name] = DISCARDED
-                self._step_writes[path := f"{owner.path}.{name}"] = True
-                if owner.is_shared:
-                    self._written.setdefault(path, False)
+                self._step_writes.add((owner, name))
+                self._add_written(owner, name, is_hidden=False)
         self._pass_writes.clear()
 
     def list_written_attributes(self) -> WrittenAttributes:
@@ -160,8 +167,8 @@ class TransientAttributes:
     def receive_written_attributes(self, written: WrittenAttributes) -> None:
         for path, is_hidden in written.items():
             self._written[path] = is_hidden or self._written.get(path, False)
-            owner_path, _, name = path.rpartition(".")
-            if (owner := self._shared_owners.get(owner_path)) is not None:
+            key, _, name = path.rpartition(".")
+            for owner in self._owners_by_key.get(key, ()):
                 owner.received[name] = is_hidden or owner.received.get(name, False)
                 if name in owner.reads:
                     raise self.record_violation(owner, name)
