@@ -1,16 +1,21 @@
 """A model of a job that is both a client's cluster, and the source of a stopped job's data directory."""
 
+import contextlib
 import copy
 from types import SimpleNamespace
 
 from msgspec.structs import replace
 
+from livestage.client.errors import ConflictError
 from livestage.coordinator import schema
 from livestage.coordinator.consensus.lineage import Lineage
 from livestage.coordinator.schema import Retraining, Settings, StoredRollback, encode_value
+from livestage.protocol.api import ProducerResponse
+from livestage.protocol.batches import attach_cursor, read_cursor
 from livestage.protocol.digests import compute_secure_digest
-from livestage.protocol.inheritance import InheritedProducer
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, JobManifest, StageManifest
+from livestage.protocol.origins import ImportedSource
 from livestage.protocol.records import (
     EMPTY_BATCH,
     ROLLBACK_PRODUCER,
@@ -40,7 +45,8 @@ class JobModel:
     """`states[step]` has the batches whose updates that version includes, in order."""
 
     timeout_s = 1.0
-    time_offset_s = 0.0
+    has_old_releases = False
+    """Whether random rollbacks can be those of a release without origins."""
     index_directories = ()
     """Those of the coordinators that have a batch index."""
     config = SimpleNamespace(coordinators=["c1"])
@@ -58,7 +64,7 @@ class JobModel:
         self.records, self.payloads, self.commits, self.states = [], [], [], [()]
         self.producers, self.predecessor_job_ids, self.predecessor_sequences = {}, (), {}
         self.settings, self.lineage, self.first_step = Settings(), Lineage(1, 1, 1), 1
-        self.request_limit = None
+        self.request_limit, self.cursors = None, {}
 
     @property
     def head(self):
@@ -69,8 +75,10 @@ class JobModel:
         fork.lineage = Lineage(lineage.term + 1, 1, incarnation, (*lineage.ended_terms, lineage.position))
         return fork
 
-    def append_batch(self, payload, producer):
-        self.submit_batch(payload, producer, self.get_last_sequence(producer) + 1)
+    def append_batch(self, payload, producer, origin=None, cursor=None):
+        source = producer if origin is None else ImportedSource(producer, origin)
+        record = BatchRecord(0, b"", 0, source, self.get_last_sequence(producer) + 1)
+        self.import_batch(payload if cursor is None else attach_cursor(payload, cursor), record)
 
     def commit_step(self, outcome="applied", rollback=None):
         step, settings = self.head + 1, self.settings
@@ -88,9 +96,8 @@ class JobModel:
         spec = StepSpec(step, batch.batch_digest, batch.row_count, plan)
         results = (StageResult(b"", b"", b"", b"", STATE_DIGEST),)
         reduction, term = Reduction(_LOSSES.get(outcome, 1.0), 1.0), self.lineage.incarnation
-        commit_time = step + self.time_offset_s
         self.commits.append(
-            CommitRecord(previous_hash, batch, spec, reduction, results, (), (), term, 0, commit_time)
+            CommitRecord(previous_hash, batch, spec, reduction, results, (), (), term, 0, float(step))
         )
         parent = self.states[rollback.version if rollback else -1]
         self.states.append((*parent, payload) if outcome == "applied" and not is_skipped else parent)
@@ -101,7 +108,7 @@ class JobModel:
         self.settings = replace(self.settings, rollback=stored)
 
     def commit_rollback(self, version, retrained_steps, is_old_release):
-        """Release 5548648 had the command submit the batches to retrain."""
+        """Release 5548648 had the command submit the batches to retrain, without their origins."""
         self.begin_rollback(version)
         if self.head == len(self.records):
             self.append_batch(EMPTY_BATCH, ROLLBACK_PRODUCER)
@@ -110,13 +117,14 @@ class JobModel:
         retraining = Retraining(producer, 0, tuple((step, step) for step in retrained_steps))
         self.settings = replace(self.settings, retraining=retraining)
         if is_old_release:
-            self.queue_retrained_batches()
+            self.queue_retrained_batches(has_origins=False)
             self.settings = replace(self.settings, retraining=None)
 
-    def queue_retrained_batches(self, limit=None):
+    def queue_retrained_batches(self, limit=None, has_origins=True):
         if (retraining := self.settings.retraining) is not None:
             for steps in retraining.list_ranges(self.get_last_sequence(retraining.producer))[:limit]:
-                self.append_batch(self.payloads[steps.start - 1], retraining.producer)
+                origin = self.records[steps.start - 1].origin if has_origins else None
+                self.append_batch(self.payloads[steps.start - 1], retraining.producer, origin)
 
     def commit_queue(self):
         if (rollback := self.settings.rollback) is not None and rollback.step > self.head:
@@ -148,7 +156,8 @@ class JobModel:
                 steps = {self.payloads[step - 1]: step for step in range(version + 1, self.head + 1)}
                 steps = [step for payload, step in steps.items() if payload not in self.states[version]]
                 retrained_steps = sorted(generator.sample(steps, generator.randint(0, len(steps))))
-                self.commit_rollback(version, retrained_steps, generator.random() < 0.5)
+                is_old_release = generator.random() < 0.5 and self.has_old_releases
+                self.commit_rollback(version, retrained_steps, is_old_release)
 
     def write_directory(self, directory):
         """Write the data directory of the job's only coordinator, with one record of the copy per batch."""
@@ -162,7 +171,6 @@ class JobModel:
             schema.TRANSACTION_KEY: self.lineage,
             schema.HEAD_KEY: self.head,
             schema.SETTINGS_KEY: self.settings,
-            **{schema.get_producer_key(name): record for name, record in self.producers.items()},
             **{schema.get_step_key(schema.COMMIT_PREFIX, item.step): item for item in self.commits[-1:]},
         }
         copy_writer = StoreCopyWriter(file_system, 0)
@@ -173,6 +181,8 @@ class JobModel:
                 values[schema.get_step_key(schema.BATCH_PREFIX, step)] = record = self.records[step - 1]
                 write_pending_batch(file_system, step, record.batch_digest, self.payloads[step - 1])
             encoded = {key: encode_value(value) for key, value in values.items()}
+            for name, last in self.producers.items():
+                encoded[schema.get_producer_key(name)] = schema.encode_producer(last, self.cursors.get(name))
             copy_writer.write_contents(
                 CopyContents(coordinator="c1", coordinator_count=1, values=encoded), False
             )
@@ -191,19 +201,24 @@ class JobModel:
     def get_index_block(self, first_step, coordinator):
         return read_block(LocalFileSystem(coordinator), first_step)
 
-    def submit_batch(self, payload, producer, sequence):
+    def import_batch(self, payload, record):
         self._count_request()
-        digest = compute_secure_digest(payload)
+        producer, sequence, digest = record.producer, record.sequence, compute_secure_digest(payload)
         if sequence <= self.get_last_sequence(producer):
-            assert any(
-                (r.producer, r.sequence, r.batch_digest) == (producer, sequence, digest) for r in self.records
+            earlier = next(
+                (r for r in self.records if (r.producer, r.sequence) == (producer, sequence)), None
             )
-            return
+            if earlier is not None and (earlier.batch_digest, earlier.origin) != (digest, record.origin):
+                raise ConflictError(f"sequence {sequence} of {producer} has a different batch")
+            return 0 if earlier is None else earlier.step
         assert sequence == self.get_last_sequence(producer) + 1
-        record = BatchRecord(len(self.records) + 1, digest, int(payload != EMPTY_BATCH), producer, sequence)
-        self.records.append(record)
+        step, row_count = len(self.records) + 1, int(payload != EMPTY_BATCH)
+        self.producers[producer] = replace(record, step=step, batch_digest=digest, row_count=row_count)
+        self.records.append(self.producers[producer])
         self.payloads.append(bytes(payload))
-        self.producers[producer] = record
+        with contextlib.suppress(InvalidInputError):  # Most tests use any bytes for a batch.
+            self.cursors[producer] = None if record.imported_origin else read_cursor(payload)
+        return step
 
     def inherit_producers(self, inheritance):
         self._count_request()
@@ -213,14 +228,17 @@ class JobModel:
             assert record.producer != ROLLBACK_PRODUCER
             if record.sequence > self.get_last_sequence(record.producer):
                 self.producers[record.producer] = replace(record, step=0)
+                self.cursors[record.producer] = inheritance.cursors.get(record.producer)
 
     def get_last_sequence(self, producer):
         return self.producers[producer].sequence if producer in self.producers else 0
 
-    def get_inherited_producer(self, producer):
-        sequences = set(range(1, self.get_last_sequence(producer) + 1))
+    def get_producer(self, producer):
+        last_sequence = self.get_last_sequence(producer)
+        sequences = set(range(1, last_sequence + 1))
         sequences -= {record.sequence for record in self.records if record.producer == producer}
-        return InheritedProducer(tuple((sequence, sequence) for sequence in sorted(sequences)))
+        ranges = tuple((sequence, sequence) for sequence in sorted(sequences))
+        return ProducerResponse(last_sequence, self.cursors.get(producer), (), ranges)
 
     def get_predecessor_job_ids(self):
         return self.predecessor_job_ids
@@ -237,7 +255,12 @@ class JobModel:
             SimpleNamespace(name=path, is_live=True, is_writable=True) for path in self.index_directories
         ]
         return SimpleNamespace(
-            head=self.head, tail=self.head, retrain_batch_count=0, coordinators=coordinators, leader=None
+            head=self.head,
+            tail=self.head,
+            retrain_batch_count=0,
+            coordinators=coordinators,
+            leader=None,
+            rollbacks=[(c.spec.rollback.version, c.step) for c in self.commits if c.spec.rollback],
         )
 
     def get_log_info(self):
@@ -247,9 +270,9 @@ class JobModel:
         assert step >= self.first_step
         return self.commits[step - 1]
 
-    def get_commits(self, first_step):
+    def get_commits(self, first_step, limit):
         assert first_step >= self.first_step
-        return [summarize_commit(record) for record in self.commits[first_step - 1 :][:5]]
+        return [summarize_commit(record) for record in self.commits[first_step - 1 :][: min(5, limit)]]
 
     def _count_request(self):
         if self.request_limit == 0:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import errno
-import json
 import socket
 from types import SimpleNamespace
 from unittest import mock
@@ -156,16 +155,8 @@ def test_payload_in_any_buffer_is_sent_as_its_bytes(offline_client, batch):
     assert isinstance(body, bytes) and body == b"abc"
 
 
-@pytest.mark.parametrize("drained_names", [(), ("drained",)])
-def test_cancelled_drain_ends_no_quarantine(offline_client, monkeypatch, drained_names):
-    workers = [SimpleNamespace(name=name, is_quarantined=name != "drained") for name in ("a", "b", "drained")]
-    monkeypatch.setattr(offline_client, "get_status", lambda: SimpleNamespace(workers=workers))
-    offline_client.session.send_request.return_value.quarantined = ()
-    quarantined_names = offline_client.cancel_drain(["a", *drained_names])
-    calls = [
-        call for call in offline_client.session.send_request.call_args_list if "/v1/uncordon" in call.args
-    ]
-    assert [json.loads(call.kwargs["body"])["workers"] for call in calls] == [
-        [name] for name in drained_names
-    ]
-    assert quarantined_names == ["a"]
+def test_cancelled_drain_ends_no_quarantine(offline_client):
+    offline_client.session.send_request.return_value.quarantined = ("a",)
+    assert offline_client.cancel_drain(["a", "drained"]) == ["a"]
+    call = offline_client.session.send_request.call_args
+    assert "/v1/uncordon" in call.args and call.kwargs["query"] == {"keep_quarantines": "true"}

@@ -6,7 +6,8 @@ import pytest
 
 from livestage.client import ConflictError
 from livestage.protocol.api import ProducerResponse
-from livestage.protocol.batches import MAX_CURSOR_BYTES
+from livestage.protocol.batches import MAX_CURSOR_BYTES, attach_cursor
+from livestage.protocol.origins import Origin
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import run_command
 from tests.operations.helpers import create_batch, create_job
@@ -27,6 +28,13 @@ def test_cursor_is_that_of_the_last_batch_after_a_rollback_and_the_loss_of_the_s
         client.wait_for_commit(4, 60)
         run_command("rollback", "--to-step", 0, "--retrain", 1, "--yes", cluster=cluster)
         assert client.get_producer("retrain-5") == ProducerResponse(1)
+        assert client.wait_for_commit(6, 60).origin == Origin("feed", 1)
+        record = client.get_commit_record(2).batch.renumber("carried-over", 1)
+        assert [client.import_batch(attach_cursor(create_batch(2), "b"), record) for _ in range(2)] == [7, 7]
+        assert client.get_producer("carried-over") == ProducerResponse(1)
+        with pytest.raises(ConflictError, match="different batch"):
+            other = client.get_commit_record(3).batch.renumber("carried-over", 1)
+            client.import_batch(attach_cursor(create_batch(2), "b"), other)
 
         cursors = {f"parallel-{index}": str(index).ljust(MAX_CURSOR_BYTES, "\0") for index in range(48)}
         with ThreadPoolExecutor(len(cursors)) as executor:

@@ -5,6 +5,7 @@ import shutil
 import msgspec
 import pytest
 
+from livestage.client.batch_import import ImportPolicy
 from livestage.client.resubmission import plan_resubmission, submit_batches
 from livestage.client.stopped_job import StoppedJob
 from livestage.protocol.digests import compute_secure_digest
@@ -32,9 +33,8 @@ def copy_directories(directories, target, is_version_1=False):
 def load_batches(directories, snapshot):
     job = StoppedJob(directories, 3)
     assert job.find_gap() is None
-    return [
-        bytes(job.read_batch(record)) for record in plan_resubmission(job, snapshot).list_submitted_records()
-    ]
+    plan = plan_resubmission(job, snapshot, ImportPolicy(submitted_ranges=[range(5, 9)]))
+    return [bytes(job.read_batch(record)) for record in plan.list_submitted_records()]
 
 
 def add_pending_batch(directories, step, batch):
@@ -119,7 +119,7 @@ def test_successor_of_a_job_that_lost_its_store_trains_on_each_batch_once(tmp_pa
         result = run_command(*command[:3], "--after-snapshot", snapshot, cluster=cluster, exit_code=1)
         assert "1 of the job's 3 coordinators" in result.stderr
 
-        plan = plan_resubmission(StoppedJob(directories, 3), snapshot)
+        plan = plan_resubmission(StoppedJob(directories, 3), snapshot, ImportPolicy())
         client.inherit_producers(
             Inheritance(("other",), (plan.batches[0].record,), cursors={"finished": "end"})
         )
@@ -148,4 +148,4 @@ def test_successor_of_a_job_that_lost_its_store_trains_on_each_batch_once(tmp_pa
     with pytest.raises(InvalidInputError, match="expected one job"):
         StoppedJob([*directories, new_directory], 3)
     with pytest.raises(InvalidInputError, match="is not step 2 of job"):
-        plan_resubmission(StoppedJob([new_directory], 3), snapshot)
+        plan_resubmission(StoppedJob([new_directory], 3), snapshot, ImportPolicy())

@@ -10,11 +10,11 @@ import pytest
 from livestage.coordinator.api.trimmed_batches import find_trimmed_step
 from livestage.coordinator.errors import SequenceConflictError, TrimmedBatchError
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.inheritance import create_inherited_batch
+from livestage.protocol.inheritance import InheritedProducer, create_inherited_batch
 from livestage.storage import log_format
 from livestage.storage.files import write_file_atomically
+from tests.client.imports import use_fast_files
 from tests.client.job_model import JobModel
-from tests.client.test_batch_selection import use_fast_files  # noqa: F401
 from tests.coordinator.calls import call_method, wait_until
 from tests.coordinator.test_trim_requests import request_trim
 from tests.simulation.scenarios import stop_feed
@@ -53,9 +53,14 @@ def repeat_batch(job, directory, record, batch_digest):
     )
     last = job.producers[record.producer]
     later_batch = next((item for item in job.records[job.head :] if item.producer == last.producer), last)
-    inherited = job.get_inherited_producer(last.producer)
+    inherited = InheritedProducer(job.get_producer(last.producer).inherited_ranges)
     error = TrimmedBatchError(record.sequence, batch_digest, later_batch, last.sequence, inherited)
     return asyncio.run(find_trimmed_step(coordinator, directory, error))
+
+
+@pytest.fixture(autouse=True)
+def prepare_files(monkeypatch):
+    use_fast_files(monkeypatch)
 
 
 def test_repeat_of_a_trimmed_batch_gets_its_step_or_a_conflict(tmp_path):

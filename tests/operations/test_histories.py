@@ -4,6 +4,7 @@ import pytest
 
 from livestage.client.histories import collect_summaries
 from livestage.protocol.digests import compute_secure_digest
+from livestage.protocol.origins import Origin
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.witness_file import read_witness
 from livestage.testbed.cluster import LocalCluster
@@ -63,7 +64,8 @@ def test_operator_chooses_the_first_history_and_carries_over_the_batches_of_the_
         commits = client.get_commits(1)
         expected_digests = [compute_secure_digest(create_batch(seed)).hex() for seed in (1, 2, 3, 12, 13)]
         assert [commit.batch_digest for commit in commits] == expected_digests
-        assert [commit.producer for commit in commits[3:]] == ["carried-over-6c78e0e3bd51d358", "other"]
+        sources = [(commit.producer, commit.origin) for commit in commits[3:]]
+        assert sources == [("carried-over", Origin("test", 2)), ("other", None)]
         cluster.wait_for_holders()
         run_command("log", "verify", cluster=cluster)
 

@@ -8,6 +8,7 @@ from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Vote
+from livestage.protocol.origins import Origin
 from livestage.protocol.quorum import get_host
 from livestage.protocol.records import (
     EMPTY_BATCH,
@@ -32,6 +33,7 @@ class BatchChecker:
         self.submit_times: dict[tuple[str, int], float] = {}
         self._cluster = cluster
         self._steps: dict[tuple[str, int], int] = {}
+        self._origins: dict[tuple[str, int], Origin] = {}
         cluster.history.batch_listeners.append(self.check_batch_record)
         cluster.history.commit_listeners.append(self.record_retrained_batches)
         cluster.history.coordinator_listeners.append(self.check_coordinator_change)
@@ -50,6 +52,7 @@ class BatchChecker:
                 del self.payloads[key]
             for sequence, step in enumerate(history.retrained_steps[history.rollback_id], 1):
                 self.record_submission(f"retrain-{record.step}", sequence, self.get_payload(step))
+                self._origins[f"retrain-{record.step}", sequence] = history.batches[step].origin
 
     def get_payload(self, step: int) -> bytes:
         record = self._cluster.history.batches[step]
@@ -68,6 +71,10 @@ class BatchChecker:
             raise Violation("P6", f"batch {key} precedes the producer's previous batch")
         if key not in self.payloads or compute_secure_digest(self.payloads[key]) != record.batch_digest:
             raise Violation("P6", f"step {record.step} has a batch that was not submitted as {key}")
+        if record.imported_origin != self._origins.get(key):
+            raise Violation(
+                "P6", f"batch {key} has origin {record.origin}, expected {self._origins.get(key)}"
+            )
         self._steps[key] = record.step
 
     def check_acknowledgement(self, producer: str, sequence: int, step: int) -> None:

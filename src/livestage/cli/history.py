@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from livestage.cli.import_options import AcceptLossOption, SubmitUnknownOption, create_policy, print_omissions
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import escape_text, format_table, print_json
 
@@ -63,10 +64,8 @@ def carry_over_history(
             metavar="DATA_DIR...", help="The data directories of the abandoned history's coordinators."
         ),
     ],
-    is_loss_accepted: Annotated[
-        bool,
-        typer.Option("--accept-loss", help="Continue although acknowledged batches may be missing for good."),
-    ] = False,
+    is_loss_accepted: AcceptLossOption = False,
+    submitted_steps: SubmitUnknownOption = None,
     config: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:
@@ -74,12 +73,13 @@ def carry_over_history(
     from livestage.client.batch_selection import describe_step_ranges, describe_steps
     from livestage.client.carry_over import carry_over_batches
 
+    policy = create_policy(is_loss_accepted, submitted_steps)
     with create_client(config) as client:
-        result = carry_over_batches(client, data_directories, is_loss_accepted)
+        result = carry_over_batches(client, data_directories, policy)
     if is_json:
         print_json({"batch_count": result.batch_count})
     else:
-        is_uncertain = result.losses or result.assumed_steps
+        is_uncertain = policy.losses or policy.skipped_steps
         summary = "" if is_uncertain else " The job now has every batch of those directories."
         print(f"Submitted {result.batch_count} batches.{summary}")
     if result.rolled_back_steps:
@@ -92,21 +92,13 @@ def carry_over_history(
     if result.duplicate_steps:
         print(
             f"The abandoned history's batches of {describe_steps(result.duplicate_steps)} were submitted "
-            "although this job has the same bytes under another producer, so it trains on both. If they "
+            "although this job has the same bytes under another producer or sequence number, so "
+            "it trains on both. If they "
             "are the same data, run `livestage rollback` with --retrain for the other steps.",
             file=sys.stderr,
         )
-    if result.assumed_steps:
-        print(
-            f"The abandoned history's batches of {describe_step_ranges(result.assumed_steps)} were not "
-            "submitted, because this job has the same bytes and no first producer is recorded for one of the "
-            "two. That is correct if an earlier carry-over of this history submitted them. If they are other "
-            "data, keep the directories and feed that data again.",
-            file=sys.stderr,
-        )
-    for loss in result.losses:
-        print(f"Acknowledged data may be missing: {loss}.", file=sys.stderr)
-    raise typer.Exit(int(bool(result.losses) and not is_loss_accepted))
+    print_omissions(policy)
+    raise typer.Exit(int(bool(policy.losses) and not is_loss_accepted))
 
 
 def _format_summaries(summaries: list["HistorySummary"]) -> str:

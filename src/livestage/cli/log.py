@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from livestage.cli.import_options import AcceptLossOption, SubmitUnknownOption, create_policy, print_omissions
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import escape_text, format_table, print_json, show_progress
 from livestage.protocol.errors import InvalidInputError
@@ -110,6 +111,8 @@ def _format_record(record: "CommitRecord") -> tuple[object, ...]:
         control.kind.value + ("" if control.value is None else f" {control.value:g}")
         for control in record.controls
     ]
+    if summary.origin is not None:
+        notes.append(f"origin {summary.origin.producer}#{summary.origin.sequence}")
     return (
         record.step,
         f"{datetime.datetime.fromtimestamp(record.committed_unix_s, datetime.UTC):%Y-%m-%d %H:%M:%S}",
@@ -201,37 +204,31 @@ def resubmit_batches(
             help="The old job's, for directories of version 0.1. Default: this job's, and at least 3.",
         ),
     ] = None,
-    is_loss_accepted: Annotated[
-        bool,
-        typer.Option("--accept-loss", help="Continue although acknowledged batches may be missing for good."),
-    ] = False,
+    is_loss_accepted: AcceptLossOption = False,
+    submitted_steps: SubmitUnknownOption = None,
     config: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Submit a stopped job's batches after a snapshot to its successor. Repeating it submits none twice."""
     from livestage.client import resubmission
-    from livestage.client.batch_selection import report_damage
     from livestage.client.stopped_job import StoppedJob
 
+    policy = create_policy(is_loss_accepted, submitted_steps)
     with create_client(config) as client:
         job = StoppedJob(data_directories, coordinator_count or max(3, len(client.config.coordinators)))
-        losses: list[str] = []
         if (gap := job.find_gap()) is not None:
-            report_damage(gap, is_loss_accepted, losses)
-        plan = resubmission.plan_resubmission(job, snapshot, is_loss_accepted)
+            policy.report_damage(gap)
+        plan = resubmission.plan_resubmission(job, snapshot, policy)
         with show_progress("Submitting batches") as update_progress:
             resubmission.submit_batches(client, plan, update_progress)
     batch_count = len(plan.list_submitted_records())
-    for loss in (losses := losses + plan.losses):
-        print(f"Acknowledged data may be missing: {loss}.", file=sys.stderr)
-    if not plan.are_producers_known:
-        print(
-            "The directories do not name the queued batches' producers, so no sequence number was carried "
-            "over. Continue with new input only.",
-            file=sys.stderr,
-        )
+    print_omissions(policy)
     if is_json:
         print_json({"batch_count": batch_count})
     else:
-        quantity = f"{batch_count} intact" if losses else f"all {batch_count} remaining"
+        quantity = (
+            f"{batch_count} intact"
+            if policy.losses or policy.skipped_steps
+            else f"all {batch_count} remaining"
+        )
         print(f"This job has accepted {quantity} batches of job {job.manifest.job_id}.")

@@ -1,6 +1,7 @@
 """Options that several commands share, and the client that they configure."""
 
 import enum
+import re
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -40,6 +41,16 @@ JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 class Store(enum.StrEnum):
     ETCD = "etcd"
     SQLITE = "sqlite"
+
+
+def parse_steps(option: str, text: str, allowed: range) -> range:
+    match = re.fullmatch(r"([0-9]{1,18})(?:-([0-9]{1,18}))?", text)
+    steps = range(int(match[1]), int(match[2] or match[1]) + 1) if match else range(0)
+    if not (steps and steps[0] in allowed and steps[-1] in allowed):
+        raise InvalidInputError(
+            f"{option} {text!r}: expected STEP or FIRST-LAST, from {allowed.start} to {allowed.stop - 1}"
+        )
+    return steps
 
 
 def load_client_config(path: Path | None) -> "ClientConfig":

@@ -1,6 +1,5 @@
 """`livestage rollback`."""
 
-import re
 import signal
 import sys
 from functools import partial
@@ -9,21 +8,11 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli.options import ConfigOption, JsonOption, WorkDirectoryOption, create_client
+from livestage.cli.options import ConfigOption, JsonOption, WorkDirectoryOption, create_client, parse_steps
 from livestage.cli.output import print_json, show_phases
 from livestage.protocol.errors import InvalidInputError, LivestageError
 
 app = typer.Typer()
-
-
-def parse_steps(text: str, allowed: range) -> range:
-    match = re.fullmatch(r"([0-9]{1,18})(?:-([0-9]{1,18}))?", text)
-    steps = range(int(match[1]), int(match[2] or match[1]) + 1) if match else range(0)
-    if not (steps and steps[0] in allowed and steps[-1] in allowed):
-        raise InvalidInputError(
-            f"--retrain {text!r}: expected STEP or FIRST-LAST, from {allowed.start} to {allowed.stop - 1}"
-        )
-    return steps
 
 
 @app.command()
@@ -48,7 +37,9 @@ def roll_back_job(
             raise InvalidInputError(f"--to-step {to_step}: the last committed step is {status.head}")
         if to_step < (base_step := client.get_log_info().base_step or 0):
             raise InvalidInputError(f"--to-step {to_step}: the log was trimmed up to step {base_step}")
-        ranges = [parse_steps(text, range(to_step + 1, status.head + 1)) for text in retrained or ()]
+        ranges = [
+            parse_steps("--retrain", text, range(to_step + 1, status.head + 1)) for text in retrained or ()
+        ]
         if not is_confirmed:
             question = (
                 f"Discard what job {status.job_name!r} has learned in steps {to_step + 1} to {status.head}, "

@@ -23,10 +23,10 @@ from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import StopAssessment
 from livestage.protocol.history import CurvePoint, Event
-from livestage.protocol.inheritance import Inheritance, InheritedProducer
+from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import ClientConfig
-from livestage.protocol.records import CommitRecord, ControlKind
+from livestage.protocol.records import BatchRecord, CommitRecord, ControlKind
 from livestage.protocol.status import ClusterStatus, CommitSummary, DrainStatus
 from livestage.protocol.validation import ValidationResult
 from livestage.protocol.witness import HistorySummary
@@ -128,6 +128,14 @@ class ApiClient:
         deadline = compute_deadline(timeout_s)
         return self._call("POST", "/v1/batches", api.SubmitResponse, query, payload, deadline).step
 
+    def import_batch(self, payload: Buffer, record: BatchRecord) -> int:
+        """Submit a batch of another job or history with the producer, number and origin of `record`."""
+        path, query = "/v1/batches", {"producer": record.producer, "sequence": record.sequence}
+        if (origin := record.imported_origin) is not None:
+            path += "/import"
+            query |= {"origin_producer": origin.producer, "origin_sequence": origin.sequence}
+        return self._call("POST", path, api.SubmitResponse, query, bytes(payload)).step
+
     def get_producer(self, producer: str) -> api.ProducerResponse:
         """Return the sequence number and the cursor of the producer's last acknowledged batch."""
         return self._call("GET", "/v1/producer", api.ProducerResponse, {"producer": producer})
@@ -142,12 +150,7 @@ class ApiClient:
 
     def get_predecessor_sequences(self, producer: str) -> tuple[int, ...]:
         """Return the producer's last sequence number in the first jobs of `get_predecessor_job_ids`."""
-        return self.get_inherited_producer(producer).predecessor_sequences
-
-    def get_inherited_producer(self, producer: str) -> InheritedProducer:
-        """Return what `producer` has taken over from predecessor jobs and abandoned histories."""
-        response = self.get_producer(producer)
-        return InheritedProducer(response.inherited_ranges, response.predecessor_sequences)
+        return self.get_producer(producer).predecessor_sequences
 
     def inherit_producers(self, inheritance: Inheritance) -> None:
         """Advance producers to their sequence numbers in a predecessor job. A repeat is harmless."""
@@ -270,13 +273,8 @@ class ApiClient:
 
         Return those that are quarantined, which stay out.
         """
-        # The leader of an earlier release ignores `keep_quarantines`.
-        quarantined_names = {worker.name for worker in self.get_status().workers if worker.is_quarantined}
-        if drained_names := [name for name in workers if name not in quarantined_names]:
-            request, query = api.UncordonRequest(tuple(drained_names)), {"keep_quarantines": "true"}
-            response = self._send_command("/v1/uncordon", api.UncordonResponse, request, query)
-            quarantined_names.update(response.quarantined)
-        return [name for name in workers if name in quarantined_names]
+        request, query = api.UncordonRequest(tuple(workers)), {"keep_quarantines": "true"}
+        return list(self._send_command("/v1/uncordon", api.UncordonResponse, request, query).quarantined)
 
     def revoke_certificate(self, name: str) -> None:
         """Make all nodes refuse every certificate with this `name`, permanently."""

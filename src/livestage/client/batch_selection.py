@@ -1,22 +1,17 @@
-"""Decides which batches of a stopped job another job must train on, and submits them in order.
+"""Decides which batches of a stopped job another job must train on.
 
 `log resubmit` and `history carry-over` both use it. A committed batch counts if its update is part of the
 state at the head. An uncommitted one counts unless the job had stored the decision to skip it.
 """
 
 import itertools
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
-from livestage.client.api_client import ApiClient
 from livestage.client.stopped_job import StoppedJob
 from livestage.protocol.digests import compute_secure_digest
-from livestage.protocol.errors import CorruptDataError
-from livestage.protocol.inheritance import MAX_INHERITED_CURSORS, Inheritance, create_inherited_batch
-from livestage.protocol.records import EMPTY_BATCH, ROLLBACK_PRODUCER, BatchRecord, CommitRecord, ControlKind
+from livestage.protocol.records import EMPTY_BATCH, BatchRecord, CommitRecord, ControlKind
 
 _EMPTY_DIGEST = compute_secure_digest(EMPTY_BATCH)
 
@@ -35,6 +30,8 @@ class Selection:
     batches: list[PlannedBatch] = field(default_factory=list)
     discarded_batches: list[BatchRecord] = field(default_factory=list)
     """Those whose updates the base step has, and that a later rollback discarded."""
+    rolled_back_batches: list[BatchRecord] = field(default_factory=list)
+    """Those after the base step that were applied, and that a rollback discarded."""
     is_base_discarded: bool = False
     missing_steps: list[int] = field(default_factory=list)
     """Those without a commit record, because it is trimmed or damaged."""
@@ -55,6 +52,8 @@ def select_batches(
             has_update = commit.spec.has_update(commit.reduction)
             if step > base_step or step == version:
                 selection.batches.append(PlannedBatch(commit.batch, step == version and has_update))
+                if has_update and step != version:
+                    selection.rolled_back_batches.append(commit.batch)
             elif step == base_version and has_update:
                 selection.discarded_batches.append(commit.batch)
             if commit.spec.rollback is not None:
@@ -99,7 +98,7 @@ def _list_retrained_batches(
         if (commit := find_record(step)) is None:
             selection.missing_steps.append(step)
         else:
-            records.append(replace(commit.batch, producer=retraining.producer, sequence=sequence))
+            records.append(commit.batch.renumber(retraining.producer, sequence))
     return records
 
 
@@ -113,77 +112,3 @@ def describe_step_ranges(steps: Iterable[int]) -> str:
     """Unlike `describe_steps`, it shows which steps between the first and the last are omitted."""
     groups = itertools.groupby(enumerate(sorted(set(steps))), lambda item: item[1] - item[0])
     return ", ".join(describe_steps([step for _, step in group]) for _, group in groups)
-
-
-def drop_damaged_batches(
-    job: StoppedJob, batches: Iterable[PlannedBatch], is_loss_accepted: bool, losses: list[str]
-) -> list[PlannedBatch]:
-    """Read each submitted batch. Raise at a damaged one, or with `is_loss_accepted` add it to `losses`."""
-    checked = []
-    for batch in batches:
-        try:
-            if batch.is_submitted:
-                job.read_batch(batch.record)
-            checked.append(batch)
-        except CorruptDataError as error:
-            report_damage(str(error), is_loss_accepted, losses)
-            checked.append(batch._replace(is_submitted=False))
-    return checked
-
-
-def report_damage(problem: str, is_loss_accepted: bool, losses: list[str]) -> None:
-    if not is_loss_accepted:
-        raise CorruptDataError(
-            f"{problem}. Pass the newest directory of every coordinator, or --accept-loss if they are gone"
-        )
-    losses.append(problem)
-
-
-def fill_sequence_gaps(
-    batches: Sequence[PlannedBatch], last_batches: Mapping[str, BatchRecord]
-) -> list[PlannedBatch]:
-    """Add entries so that each producer's numbers are consecutive, and end at its batch in `last_batches`.
-
-    A stopped job has no step for the numbers that it had inherited itself.
-    """
-    names = {record.producer for record, _ in batches}
-    filled = [PlannedBatch(record, False) for name, record in last_batches.items() if name not in names]
-    sequences = dict.fromkeys(names, 0)
-    for batch in batches:
-        producer, sequence = batch.record.producer, batch.record.sequence
-        if sequence > sequences[producer] + 1:
-            filled.append(PlannedBatch(create_inherited_batch(producer, sequence - 1), False))
-        filled.append(batch)
-        sequences[producer] = sequence
-    filled += [
-        PlannedBatch(record, False)
-        for name, record in last_batches.items()
-        if record.sequence > sequences.get(name, record.sequence)
-    ]
-    # Each job's leader numbers its own rollbacks' empty batches.
-    return [batch for batch in filled if batch.record.producer != ROLLBACK_PRODUCER]
-
-
-def list_inherited_steps(client: ApiClient, records: Sequence[BatchRecord]) -> list[int]:
-    """Return the steps of those `records` whose sequence numbers the job has inherited without a batch."""
-    inherited = {name: client.get_inherited_producer(name) for name in {item.producer for item in records}}
-    return [r.step for r in records if not inherited[r.producer].count_steps(r.sequence - 1, r.sequence)]
-
-
-def submit_planned_batches(
-    client: ApiClient,
-    job: StoppedJob,
-    batches: Sequence[PlannedBatch],
-    on_progress: Callable[[int, int], None],
-) -> None:
-    done_count = 0
-    for is_submitted, group in itertools.groupby(batches, key=lambda batch: batch.is_submitted):
-        records = (batch.record for batch in group)
-        while part := tuple(itertools.islice(records, 1 if is_submitted else MAX_INHERITED_CURSORS)):
-            if is_submitted:
-                client.submit_batch(job.read_batch(part[0]), part[0].producer, part[0].sequence)
-            else:
-                cursors = {item.producer: cursor for item in part if (cursor := job.find_cursor(item))}
-                client.inherit_producers(Inheritance((), part, cursors=cursors))
-            done_count += len(part)
-            on_progress(done_count, len(batches))

@@ -148,7 +148,7 @@ class LeaderTracker:
             if not (is_unreachable and self._active_count) or self._leading_terms:
                 return
         body = msgspec.json.encode(UnreachableLeaderRequest(leader))
-        # A monitor's certificate and an earlier release get a refusal. The next poll repeats the report.
+        # A monitor's certificate gets a refusal. The next poll repeats the report.
         with contextlib.suppress(OSError), self._start_watcher_attempt(pool) as attempt:
             attempt.send_request("POST", "/v1/leader/unreachable", body, WATCH_TIMEOUT_S).read()
 

@@ -9,20 +9,12 @@ from typing import NamedTuple
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from livestage.client.batch_selection import (
-    PlannedBatch,
-    describe_steps,
-    drop_damaged_batches,
-    fill_sequence_gaps,
-    list_inherited_steps,
-    report_damage,
-    select_batches,
-    submit_planned_batches,
-)
+from livestage.client import batch_import
+from livestage.client.batch_import import ImportPolicy, omit_batches
+from livestage.client.batch_selection import PlannedBatch, describe_steps, select_batches
 from livestage.client.client import Client
 from livestage.client.log_transfer import download_initial_snapshot
 from livestage.client.stopped_job import StoppedJob
-from livestage.protocol.batches import validate_batch
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.inheritance import (
     MAX_INHERITED_BATCHES,
@@ -40,96 +32,79 @@ class Resubmission(NamedTuple):
     job: StoppedJob
     snapshot: SnapshotSummary
     batches: list[PlannedBatch]
-    are_producers_known: bool
     snapshot_path: Path
-    losses: list[str]
-    """The damage that the caller has accepted."""
-    is_loss_accepted: bool
+    policy: ImportPolicy
 
     def list_submitted_records(self) -> list[BatchRecord]:
-        return [batch.record for batch in self.batches if batch.is_submitted]
+        return batch_import.list_submitted_records(self.batches)
 
 
-def plan_resubmission(job: StoppedJob, snapshot: Path, is_loss_accepted: bool = False) -> Resubmission:
-    """List the job's batches after the step of `snapshot`. Raise at damage, unless `is_loss_accepted`."""
-    summary, losses = _verify_job_snapshot(job, snapshot), list[str]()
+def plan_resubmission(job: StoppedJob, snapshot: Path, policy: ImportPolicy) -> Resubmission:
+    """List the job's batches after the step of `snapshot`."""
+    summary = _verify_job_snapshot(job, snapshot)
     selection = select_batches(job, summary.step, job.find_record)
     if selection.is_base_discarded:
         raise InvalidInputError(
             f"snapshot {str(snapshot)!r} has step {summary.step}, which a rollback discarded"
         )
-    if selection.missing_steps:
-        problem = f"no data directory has an intact log entry of {describe_steps(selection.missing_steps)}"
-        report_damage(problem, is_loss_accepted, losses)
-    batches = drop_damaged_batches(job, selection.batches, is_loss_accepted, losses)
-    if are_producers_known := all(record.producer for record, is_submitted in batches if is_submitted):
-        batches = fill_sequence_gaps([b for b in batches if b.record.producer], job.get_last_batches())
-    else:
-        producer, records = _get_substitute_producer(job), [b.record for b in batches if b.is_submitted]
-        batches = [
-            PlannedBatch(replace(record, producer=producer, sequence=sequence), True)
-            for sequence, record in enumerate(records, 1)
-        ]
-    return Resubmission(job, summary, batches, are_producers_known, snapshot, losses, is_loss_accepted)
+    if steps := selection.missing_steps:
+        policy.report_damage(f"no data directory has an intact log entry of {describe_steps(steps)}")
+    damaged = batch_import.find_damaged_batches(job, selection.batches, policy)
+    batches = omit_batches(selection.batches, damaged)
+    unnamed = [record for record in batch_import.list_submitted_records(batches) if not record.producer]
+    skipped = policy.decide_unknown_batches(
+        unnamed,
+        "were queued by version 0.1, which stored their producers only in the metadata store. Start the old "
+        "job's coordinators and store once with this version. If the store is lost, you must decide: the feed "
+        "sends its batches again, so it needs none of them",
+    )
+    batches = batch_import.fill_sequence_gaps(
+        [b for b in batches if b.record.producer], job.get_last_batches()
+    )
+    batches += [
+        PlannedBatch(replace(record, source=_get_substitute_producer(job), sequence=sequence), True)
+        for sequence, record in enumerate((item for item in unnamed if item not in skipped), 1)
+    ]
+    return Resubmission(job, summary, batches, snapshot, policy)
 
 
 def submit_batches(client: Client, plan: Resubmission, on_progress: Callable[[int, int], None]) -> None:
-    """Continue an earlier call, if there was one."""
+    """Continue an earlier call, if there was one. The successor's sequence numbers say what it has."""
     _check_successor(client, plan)
     job = plan.job
     job_ids = (job.manifest.job_id, *(job.state.predecessor_job_ids if job.state else ()))
     job_ids = job_ids[:MAX_PREDECESSOR_COUNT]
     first_sequences = _find_first_sequences(client, plan, client.get_predecessor_job_ids() == job_ids)
-    _drop_invalid_batches(client, plan, first_sequences)
-    _check_omitted_batches(client, plan)
+    plan.batches[:] = omit_batches(plan.batches, _find_unacceptable_batches(client, plan))
     # A feed starts once the job has predecessors, and then compares these numbers with its own.
     sequences = iter(_list_predecessor_sequences(plan).items())
     while part := dict(itertools.islice(sequences, MAX_INHERITED_BATCHES)):
         client.inherit_producers(Inheritance((), predecessor_sequences=part))
     client.inherit_producers(Inheritance(job_ids))
     batches = [b for b in plan.batches if b.record.sequence >= first_sequences[b.record.producer]]
-    submit_planned_batches(client, job, batches, on_progress)
+    batch_import.submit_planned_batches(client, job, batches, on_progress)
 
 
-def _drop_invalid_batches(client: Client, plan: Resubmission, first_sequences: dict[str, int]) -> None:
-    """Raise if the successor's schema rejects a batch that it lacks, unless `plan.is_loss_accepted`."""
-    schema, problems = client.get_current_manifest().batch_schema, dict[int, tuple[BatchRecord, str]]()
-    last_sequences = {producer: client.get_last_sequence(producer) for producer in first_sequences}
-    inherited_steps = set(list_inherited_steps(client, plan.list_submitted_records()))
-    for index, (record, is_submitted) in enumerate(plan.batches):
-        is_absent = record.sequence > last_sequences[record.producer] or record.step in inherited_steps
-        if is_submitted and is_absent:
-            try:
-                validate_batch(memoryview(plan.job.read_batch(record)), schema)
-            except InvalidInputError as error:
-                problems[index] = record, str(error)
-    if not problems:
-        return
-    steps = describe_steps([record.step for record, _ in problems.values()])
-    problem = f"this job's schema rejects the batches of the old job's {steps} ({problems[min(problems)][1]})"
-    if not plan.is_loss_accepted:
-        raise InvalidInputError(
-            f"{problem}. Let the old job train on them and start a successor from a later export, or pass "
-            "--accept-loss to omit them"
+def _find_unacceptable_batches(client: Client, plan: Resubmission) -> set[BatchRecord]:
+    """The successor takes no batch that its schema rejects, or whose number an earlier call passed over."""
+    records = plan.list_submitted_records()
+    producers = {name: client.get_producer(name) for name in {record.producer for record in records}}
+    passed_over = [
+        record
+        for record in records
+        if any(
+            first <= record.sequence <= last for first, last in producers[record.producer].inherited_ranges
         )
-    plan.losses.append(problem)
-    for index, (record, _) in problems.items():
-        plan.batches[index] = PlannedBatch(record, False)
-
-
-def _check_omitted_batches(client: Client, plan: Resubmission) -> None:
-    """The successor takes no batch under a sequence number that an earlier call has passed over."""
-    if steps := list_inherited_steps(client, plan.list_submitted_records()):
-        problem = f"an earlier `log resubmit` omitted the batches of the old job's {describe_steps(steps)}"
-        if not plan.is_loss_accepted:
-            raise InvalidInputError(
-                f"{problem}, and this job cannot add them. Start another successor from the same snapshot "
-                "to train on them, or pass --accept-loss"
-            )
-        plan.losses.append(problem)
-        omitted_steps = set(steps)
-        for index, (record, is_submitted) in enumerate(plan.batches):
-            plan.batches[index] = PlannedBatch(record, is_submitted and record.step not in omitted_steps)
+    ]
+    absent = [record for record in records if record.sequence > producers[record.producer].last_sequence]
+    remedy = "Let the old job train on them and start a successor from a later export"
+    rejected = batch_import.find_rejected_batches(client, plan.job, passed_over + absent, plan.policy, remedy)
+    if steps := [record.step for record in passed_over if record not in rejected]:
+        plan.policy.report_loss(
+            f"an earlier `log resubmit` omitted the batches of the old job's {describe_steps(steps)}",
+            "Start another successor from the same snapshot to train on them",
+        )
+    return rejected.union(passed_over)
 
 
 def _list_predecessor_sequences(plan: Resubmission) -> dict[str, tuple[int, ...]]:
@@ -156,7 +131,7 @@ def _find_first_sequences(client: Client, plan: Resubmission, is_repeat: bool) -
     for producer, sequences in planned.items():
         last_sequence = client.get_last_sequence(producer)
         first_sequences[producer] = min([last_sequence, *sequences[-1:]])
-        can_continue = first_sequences[producer] in sequences and (is_repeat or not plan.are_producers_known)
+        can_continue = first_sequences[producer] in sequences and is_repeat
         if last_sequence > 0 and not can_continue:
             raise InvalidInputError(
                 f"producer {producer!r} has already submitted {last_sequence} batches of its own to the "

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from livestage.coordinator.schema import COORDINATORS_KEY, StoredState, decode_lineage, decode_value
+from livestage.protocol.batches import read_cursor
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.digests import Buffer, compute_secure_digest
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
@@ -147,6 +148,11 @@ class StoppedJob:
             return record
         return None if (entry := self._find_spooled_entry(step)) is None else entry.record
 
+    def find_record_hash(self, step: int) -> bytes | None:
+        if (record := self.find_record(step)) is not None:
+            return record.compute_hash()
+        return None if (record := self.find_record(step + 1)) is None else record.previous_hash
+
     def read_record(self, step: int) -> CommitRecord:
         if (record := self.find_record(step)) is None:
             raise CorruptDataError(f"no data directory has an intact log entry of step {step}")
@@ -157,7 +163,8 @@ class StoppedJob:
             with contextlib.suppress(LogDamageError):
                 if (entry := reader.read_entry(record.step)).record.batch.batch_digest == record.batch_digest:
                     return entry.batch
-        if (spooled := self._find_spooled_entry(record.step)) and spooled.record.batch == record:
+        spooled = self._find_spooled_entry(record.step)
+        if spooled is not None and spooled.record.batch.batch_digest == record.batch_digest:
             return spooled.batch
         paths = self._pending.get(record.step, {}).get(record.batch_digest, [])
         for path in paths:
@@ -167,7 +174,7 @@ class StoppedJob:
         raise CorruptDataError(f"no data directory has an intact copy of {name}")
 
     def list_queued_batches(self) -> list[BatchRecord]:
-        """Return the batches after the head. Those of version 0.1 have no producer and no row count."""
+        """Return the batches after the head. Those of version 0.1 have no producer, number or row count."""
         if self.state is not None:
             return [record for record in self.state.batches.values() if record.step > self.head]
         steps = range(self.head + 1, max(self._pending, default=0) + 1)
@@ -177,7 +184,7 @@ class StoppedJob:
             if (batch_digest := self._infer_queued_batch(step, digests)) is None:
                 break
             digests.add(batch_digest)
-            records.append(BatchRecord(step, batch_digest, 0, "", 0))
+            records.append(BatchRecord(step, batch_digest, 0, "", step))
         return records
 
     def get_last_batches(self) -> dict[str, BatchRecord]:
@@ -192,10 +199,13 @@ class StoppedJob:
         return last_batches
 
     def find_cursor(self, record: BatchRecord) -> str | None:
-        """Return the cursor of `record`, if the store has it as its producer's last batch."""
-        if self.state is None or self.state.get_last_sequence(record.producer) != record.sequence:
-            return None
-        return self.state.cursors.get(record.producer)
+        """Return the cursor that the producer had after `record`, unless no directory has it."""
+        if self.state is not None and self.state.get_last_sequence(record.producer) == record.sequence:
+            return self.state.cursors.get(record.producer)
+        if record.imported_origin is None:
+            with contextlib.suppress(CorruptDataError, InvalidInputError):
+                return read_cursor(memoryview(self.read_batch(record)))
+        return None
 
     def _find_spooled_entry(self, step: int) -> LogEntry | None:
         """The entries of the last file that was read stay in memory."""

@@ -50,6 +50,7 @@ from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Message
 from livestage.protocol.metadata import MetadataStore
 from livestage.protocol.nodes import CoordinatorConfig
+from livestage.protocol.origins import Origin
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord, Rollback
 from livestage.protocol.status import (
     ClusterStatus,
@@ -196,6 +197,7 @@ class Coordinator:
         row_count: int,
         callback: ResultCallback[int],
         cursor: str | None = None,
+        origin: Origin | None = None,
     ) -> None:
         """Pass the batch's step once it is durable. The caller has validated `payload` and `cursor`.
 
@@ -216,7 +218,9 @@ class Coordinator:
                     done(result)
 
             leader.revisions.check_schema_settled()
-            leader.sequencer.submit_batch(producer, sequence, memoryview(payload), row_count, cursor, respond)
+            leader.sequencer.submit_batch(
+                producer, sequence, memoryview(payload), row_count, cursor, origin, respond
+            )
 
         self.record_submission(producer, sequence)
         self._run_request(submit, callback)

@@ -27,9 +27,10 @@ from livestage.protocol.records import (
 
 T = TypeVar("T")
 
-STORE_FORMAT_VERSION = 3
+STORE_FORMAT_VERSION = 4
 """Version 1 had no copies on the coordinators, and no more of the lineage than its term and index.
-Version 2's lineage had no acknowledged position and no abandoned terms."""
+Version 2's lineage had no acknowledged position and no abandoned terms. Version 3 had no cursors and no
+origins. Each earlier value is valid in this version."""
 
 GUARD_PREFIX = "guard/"
 TERM_KEY = "guard/term"

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from livestage.protocol.digests import Buffer, compute_secure_digest
 from livestage.protocol.job import BoundaryBits, GradientBits, MatmulPrecision
+from livestage.protocol.origins import ImportedSource, Origin
 
 ROLLBACK_PRODUCER = "(rollback)"
 """Of the batch without rows that a rollback's step has if none is queued."""
@@ -25,8 +26,25 @@ class BatchRecord(Struct, frozen=True, array_like=True):
     batch_digest: bytes
     """BLAKE3 of the batch, which is a safetensors payload."""
     row_count: int
-    producer: str
+    source: str | ImportedSource
+    """The producer, with the origin only if that differs, so that old records keep their bytes."""
     sequence: int
+
+    @property
+    def producer(self) -> str:
+        return self.source if isinstance(self.source, str) else self.source.producer
+
+    @property
+    def imported_origin(self) -> Origin | None:
+        return None if isinstance(self.source, str) else self.source.origin
+
+    @property
+    def origin(self) -> Origin:
+        return self.imported_origin or Origin(self.producer, self.sequence)
+
+    def renumber(self, producer: str, sequence: int) -> Self:
+        """Return the record of this batch under an import producer."""
+        return msgspec.structs.replace(self, source=ImportedSource(producer, self.origin), sequence=sequence)
 
 
 class LossMode(enum.Enum):

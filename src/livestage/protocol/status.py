@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from livestage.protocol.health import Condition, Severity
 from livestage.protocol.messages import Role, WorkerCounters
+from livestage.protocol.origins import Origin
 from livestage.protocol.quorum import get_host
 from livestage.protocol.snapshots import find_discarding_rollback
 
@@ -303,6 +304,8 @@ class CommitSummary(Struct, frozen=True, kw_only=True):
     step: int
     producer: str
     sequence: int
+    origin: Origin | None = None
+    """Of a retrained or carried-over batch."""
     batch_digest: str
     record_hash: str
     loss: float | None

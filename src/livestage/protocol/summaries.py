@@ -17,6 +17,7 @@ def summarize_commit(record: CommitRecord) -> CommitSummary:
         step=record.step,
         producer=record.batch.producer,
         sequence=record.batch.sequence,
+        origin=record.batch.imported_origin,
         batch_digest=record.batch.batch_digest.hex(),
         record_hash=record.compute_hash().hex(),
         loss=loss,

@@ -1,4 +1,4 @@
-"""The record hashes, batch digests and producers of a log's complete segments, which no trim deletes.
+"""The record hashes, producers and batch keys of a log's complete segments, which no trim deletes.
 
 Each segment has a block at a fixed offset. A block that is absent or damaged fails its checksum.
 """
@@ -10,29 +10,46 @@ from typing import NamedTuple
 
 from livestage.protocol.digests import DIGEST_SIZE, compute_digest
 from livestage.protocol.environment import FileSystem
-from livestage.protocol.records import CommitRecord
+from livestage.protocol.origins import RETRAIN_PREFIX, Origin
+from livestage.protocol.records import BatchRecord, CommitRecord
+from livestage.protocol.status import CommitSummary
+from livestage.protocol.summaries import summarize_commit
 from livestage.storage import log_format
 from livestage.storage.log_segments import LogSegments
 
-BATCH_INDEX_FORMAT_VERSION = 1
+BATCH_INDEX_FORMAT_VERSION = 2
 BATCH_INDEX_FILE = "batches.index"
 HASH_PREFIX_SIZE = 16
-RETRAIN_PREFIX = "retrain-"
+_RECORD_HASH_SIZE = 8
 _PRODUCER_KEY_SIZE = 8
+_ORIGIN_KEY_SIZE = 6
 _HEADER = struct.Struct(f"<IQ{HASH_PREFIX_SIZE}s")
-_ROW = struct.Struct(f"{HASH_PREFIX_SIZE}s{HASH_PREFIX_SIZE}s{_PRODUCER_KEY_SIZE}s")
+_ROW = struct.Struct(f"{_RECORD_HASH_SIZE}s{_PRODUCER_KEY_SIZE}s?{HASH_PREFIX_SIZE}s{_ORIGIN_KEY_SIZE}s?")
+_VERSION_1_ROW = struct.Struct(f"{HASH_PREFIX_SIZE}s{HASH_PREFIX_SIZE}s{_PRODUCER_KEY_SIZE}s")
+"""It has the size of `_ROW`, so one file can have blocks of both versions."""
+_NO_ORIGIN_KEY = bytes(_ORIGIN_KEY_SIZE)
+
+
+class BatchKey(NamedTuple):
+    """Equal keys with an `origin_key` are one batch. Two known origins that differ are two batches."""
+
+    batch_digest: bytes
+    origin_key: bytes = _NO_ORIGIN_KEY
+    is_origin_known: bool = False
 
 
 class IndexRow(NamedTuple):
-    """Hashes and digests in the index have their first `HASH_PREFIX_SIZE` bytes."""
+    """The index has only the start of each hash and digest."""
 
     step: int
     record_hash: bytes
-    batch_digest: bytes
     producer_key: bytes
+    is_update_applied: bool
+    key: BatchKey
 
 
 class IndexBlock(NamedTuple):
+    format_version: int
     previous_hash: bytes
     rows: list[IndexRow]
 
@@ -43,9 +60,43 @@ def compute_producer_key(producer: str) -> bytes:
     return compute_digest(name.encode())[:_PRODUCER_KEY_SIZE]
 
 
+def identify_batch(record: BatchRecord) -> BatchKey:
+    """Return the key that a job has once it has imported `record`."""
+    return _create_key(record.batch_digest, record.origin)
+
+
+def _create_key(batch_digest: bytes, origin: Origin) -> BatchKey:
+    origin_key = compute_digest(f"{origin.producer}#{origin.sequence}".encode())[:_ORIGIN_KEY_SIZE]
+    return BatchKey(batch_digest[:HASH_PREFIX_SIZE], origin_key, origin.is_known)
+
+
+def create_row(commit: CommitSummary) -> IndexRow:
+    """An earlier release's import has no origin key: its producer and number can recur in any history."""
+    origin = commit.origin or Origin(commit.producer, commit.sequence)
+    key = _create_key(bytes.fromhex(commit.batch_digest), origin)
+    return IndexRow(
+        commit.step,
+        bytes.fromhex(commit.record_hash)[:_RECORD_HASH_SIZE],
+        compute_producer_key(commit.producer),
+        commit.is_update_applied,
+        key if commit.origin or origin.is_known else BatchKey(key.batch_digest),
+    )
+
+
 def _encode_row(record: CommitRecord) -> bytes:
-    batch = record.batch
-    return _ROW.pack(record.compute_hash(), batch.batch_digest, compute_producer_key(batch.producer))
+    row = create_row(summarize_commit(record))
+    return _ROW.pack(row.record_hash, row.producer_key, row.is_update_applied, *row.key)
+
+
+def _decode_rows(data: bytes, first_step: int) -> Iterator[IndexRow]:
+    for step, (record_hash, producer_key, is_applied, *key) in enumerate(_ROW.iter_unpack(data), first_step):
+        yield IndexRow(step, record_hash, producer_key, is_applied, BatchKey(*key))
+
+
+def _decode_version_1_rows(data: bytes, first_step: int) -> Iterator[IndexRow]:
+    """Version 1 has no origins, and does not say whether a step was applied."""
+    for step, (record_hash, digest, producer_key) in enumerate(_VERSION_1_ROW.iter_unpack(data), first_step):
+        yield IndexRow(step, record_hash, producer_key, True, BatchKey(digest))
 
 
 def _get_block_size() -> int:
@@ -62,10 +113,10 @@ def decode_block(data: bytes, first_step: int) -> IndexBlock | None:
     if len(data) != _get_block_size() or compute_digest(body) != data[-DIGEST_SIZE:]:
         return None
     format_version, stored_step, previous_hash = _HEADER.unpack_from(body)
-    if (format_version, stored_step) != (BATCH_INDEX_FORMAT_VERSION, first_step):
+    if format_version not in (1, BATCH_INDEX_FORMAT_VERSION) or stored_step != first_step:
         return None
-    rows = enumerate(_ROW.iter_unpack(body[_HEADER.size :]), first_step)
-    return IndexBlock(previous_hash, [IndexRow(step, *row) for step, row in rows])
+    decode_rows = _decode_version_1_rows if format_version == 1 else _decode_rows
+    return IndexBlock(format_version, previous_hash, list(decode_rows(body[_HEADER.size :], first_step)))
 
 
 def read_block(file_system: FileSystem, first_step: int) -> bytes:
@@ -117,8 +168,10 @@ class BatchIndexWriter:
         segments = LogSegments(self._file_system, log_format.LOG_DIRECTORY)
         steps = range(first_step, first_step + log_format.STEPS_PER_SEGMENT)
         block = decode_block(read_block(self._file_system, first_step), first_step)
-        is_current = block and segments.read_record(steps.stop).previous_hash.startswith(
-            block.rows[-1].record_hash
+        is_current = (
+            block is not None
+            and block.format_version == BATCH_INDEX_FORMAT_VERSION
+            and segments.read_record(steps.stop).previous_hash.startswith(block.rows[-1].record_hash)
         )
         if not is_current:
             records = list(map(segments.read_record, steps))

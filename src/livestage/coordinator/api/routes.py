@@ -49,6 +49,7 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import Severity
 from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.nodes import CoordinatorConfig
+from livestage.protocol.origins import Origin
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord, Rollback
 from livestage.protocol.status import DrainStatus
 from livestage.protocol.summaries import summarize_commit
@@ -78,6 +79,17 @@ class _ProducerQuery(Struct, forbid_unknown_fields=True):
 class _BatchQuery(_ProducerQuery):
     sequence: api.PositiveCount
 
+    def get_origin(self) -> Origin | None:
+        return None
+
+
+class _ImportQuery(_BatchQuery):
+    origin_producer: Annotated[str, Meta(pattern=rf"^({api.PRODUCER_PATTERN})?\Z")]
+    origin_sequence: api.Count
+
+    def get_origin(self) -> Origin:
+        return Origin(self.origin_producer, self.origin_sequence)
+
 
 class _CommitsQuery(Struct, forbid_unknown_fields=True):
     first_step: api.PositiveCount
@@ -87,7 +99,6 @@ class _CommitsQuery(Struct, forbid_unknown_fields=True):
 
 class _UncordonQuery(Struct, forbid_unknown_fields=True):
     keep_quarantines: bool = False
-    """It is not in the body, where the leader of an earlier release would refuse it."""
 
 
 class _RecordQuery(Struct, forbid_unknown_fields=True):
@@ -124,7 +135,8 @@ class ClusterRoutes:
             web.get("/v1/commits", self._get_commits),
             web.get("/v1/record", self._get_record),
             web.get("/metrics", self._get_metrics),
-            web.post("/v1/batches", self._submit_batch),
+            web.post("/v1/batches", partial(self._submit_batch, _BatchQuery)),
+            web.post("/v1/batches/import", partial(self._submit_batch, _ImportQuery)),
             web.post("/v1/safe-to-stop", self._assess_stop),
             web.post("/v1/tickets", self._issue_ticket),
             web.get("/v1/predecessors", self._get_predecessors),
@@ -268,8 +280,8 @@ class ClusterRoutes:
         await await_callback(partial(self._coordinator.inherit_producers, body))
         return create_json_response({})
 
-    async def _submit_batch(self, request: web.Request) -> web.Response:
-        query = parse_query(request, _BatchQuery)
+    async def _submit_batch(self, query_type: type[_BatchQuery], request: web.Request) -> web.Response:
+        query = parse_query(request, query_type)
         check_body_size(request, MAX_BATCH_BYTES)
         self._coordinator.record_submission(query.producer, query.sequence)
         self._check_leadership()
@@ -305,7 +317,7 @@ class ClusterRoutes:
     async def _store_batch(
         self, query: _BatchQuery, payload: bytes, row_count: int, cursor: str | None = None
     ) -> int:
-        submit = partial(self._coordinator.submit_batch, cursor=cursor)
+        submit = partial(self._coordinator.submit_batch, cursor=cursor, origin=query.get_origin())
         try:
             return await await_callback(partial(submit, query.producer, query.sequence, payload, row_count))
         except TrimmedBatchError as error:

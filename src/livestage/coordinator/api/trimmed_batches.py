@@ -10,10 +10,10 @@ from livestage.coordinator.errors import TrimmedBatchError, UnavailableError
 from livestage.coordinator.leader.sequencer import create_batch_conflict
 from livestage.coordinator.machine import Coordinator
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.origins import RETRAIN_PREFIX
 from livestage.protocol.records import BatchRecord, CommitRecord
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.batch_index import (
-    RETRAIN_PREFIX,
     IndexRow,
     compute_producer_key,
     iterate_indexed_steps,
@@ -35,7 +35,7 @@ async def find_trimmed_step(coordinator: Coordinator, data_directory: Path, erro
         raise UnavailableError(f"the batch index was not read within {TIMEOUTS.hang_s} s") from None
     if row is None:
         raise error
-    if not error.batch_digest.startswith(row.batch_digest):
+    if not error.batch_digest.startswith(row.key.batch_digest):
         await await_callback(coordinator.confirm_leadership)  # The conflict names the last sequence number.
         raise create_batch_conflict(later_batch.producer, error.sequence, row.step, error.last_sequence)
     return row.step

@@ -12,6 +12,7 @@ from livestage.coordinator.log.reader import ReplicatedLogReader
 from livestage.coordinator.schema import Retraining, StoredRollback, StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.errors import LivestageError
+from livestage.protocol.origins import RETRAIN_PREFIX
 from livestage.storage.log import LogEntry
 
 
@@ -29,7 +30,7 @@ class Retrainer:
 
     def add_retraining(self, draft: Draft, rollback: StoredRollback) -> None:
         """For the transaction that commits `rollback`. It drops an earlier one's remaining batches."""
-        retraining = Retraining(f"retrain-{rollback.step}", 0, rollback.retrained_ranges)
+        retraining = Retraining(f"{RETRAIN_PREFIX}{rollback.step}", 0, rollback.retrained_ranges)
         retraining = replace(
             retraining, previous_sequence=self._sequencer.get_last_sequence(retraining.producer)
         )

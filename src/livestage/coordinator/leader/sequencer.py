@@ -32,6 +32,7 @@ from livestage.coordinator.transactions import Draft, TransactionWriter
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.inheritance import Inheritance, InheritedProducer, create_inherited_batch
+from livestage.protocol.origins import ImportedSource, Origin
 from livestage.protocol.records import EMPTY_BATCH, BatchRecord, CommitRecord
 from livestage.protocol.replication import BatchStored, FetchBatch, StoreBatch
 from livestage.protocol.timeouts import TIMEOUTS
@@ -110,8 +111,10 @@ class Sequencer:
         payload: memoryview,
         row_count: int,
         cursor: str | None,
+        origin: Origin | None,
         callback: ResultCallback[int],
     ) -> None:
+        """A batch with an `origin` is imported, so its cursor is another producer's and is not stored."""
         batch_digest = compute_secure_digest(payload)
         last = self._last_batches.get(producer)
         last_sequence = last.sequence if last else 0
@@ -119,7 +122,7 @@ class Sequencer:
             callback(BackpressureError("a predecessor job's sequence numbers are being stored"))
         elif last is not None and sequence <= last_sequence:
             self._restore_batch(batch_digest, payload)
-            self._handle_resubmission(last, sequence, batch_digest, callback)
+            self._handle_resubmission(last, sequence, batch_digest, origin, callback)
         elif self._is_retraining_producer(producer):
             callback(
                 ConflictError(f"producer {producer!r} is in use by the leader, for `rollback --retrain`")
@@ -137,15 +140,16 @@ class Sequencer:
         elif (error := self._find_backpressure(len(payload))) is not None:
             callback(error)
         else:
-            record = BatchRecord(self._last_step + 1, batch_digest, row_count, producer, sequence)
-            self._append_batch(record, payload, [callback], cursor)
+            source = producer if origin is None else ImportedSource(producer, origin)
+            record = BatchRecord(self._last_step + 1, batch_digest, row_count, source, sequence)
+            self._append_batch(record, payload, [callback], cursor if origin is None else None)
 
     def submit_logged_batch(self, producer: str, entry: LogEntry) -> bool:
         """Submit the batch of `entry` as the next of `producer`. Return whether the queue had space."""
         if self._inheritances or self._find_backpressure(len(entry.batch)) is not None:
             return False
         sequence = self.get_last_sequence(producer) + 1
-        record = replace(entry.record.batch, step=self._last_step + 1, producer=producer, sequence=sequence)
+        record = replace(entry.record.batch.renumber(producer, sequence), step=self._last_step + 1)
         self._append_batch(record, memoryview(entry.batch), [])
         return True
 
@@ -396,14 +400,22 @@ class Sequencer:
         return TrimmedBatchError(sequence, batch_digest, later_batch, last.sequence, inherited)
 
     def _handle_resubmission(
-        self, last: BatchRecord, sequence: int, batch_digest: bytes, callback: ResultCallback[int]
+        self,
+        last: BatchRecord,
+        sequence: int,
+        batch_digest: bytes,
+        origin: Origin | None,
+        callback: ResultCallback[int],
     ) -> None:
         def answer(record: BatchRecord | LivestageError) -> None:
             if isinstance(record, TrimmedStepError):
                 callback(self._create_trimmed_batch_error(last.producer, sequence, batch_digest))
             elif isinstance(record, LivestageError):
                 callback(record)
-            elif record.batch_digest not in (batch_digest, b""):
+            elif record.batch_digest not in (batch_digest, b"") or record.imported_origin not in (
+                origin,
+                None,
+            ):
                 callback(create_batch_conflict(last.producer, sequence, record.step, last.sequence))
             else:
                 callback(record.step)
