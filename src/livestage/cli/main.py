@@ -99,6 +99,9 @@ def run_command(name: str, arguments: Sequence[str]) -> None:
     app = importlib.import_module(f"livestage.cli.{name.replace('-', '_')}").app
     import typer.main
 
+    from livestage.cli.local_paths import require_local_paths
+
+    require_local_paths(app)
     # Formatting help with rich costs more than 0.1 s of imports.
     app.rich_markup_mode = None
     app._add_completion = False

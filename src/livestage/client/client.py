@@ -5,11 +5,11 @@ Each transfer is imported by its method, so that a short command does not load t
 
 import os
 from collections.abc import Callable
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from livestage.client.api_client import ApiClient
 from livestage.protocol.job import JobManifest
+from livestage.protocol.paths import parse_local_path
 from livestage.protocol.validation import ValidationResult
 
 if TYPE_CHECKING:
@@ -26,7 +26,7 @@ class Client(ApiClient):
         """
         from livestage.client.export import export_snapshot
 
-        return export_snapshot(self, Path(output), **options)
+        return export_snapshot(self, parse_local_path(output, "output"), **options)
 
     def validate_model(
         self, batches: "Batches | Callable[[JobManifest], Batches]", name: str = "validation", **options: Any
@@ -48,7 +48,7 @@ class Client(ApiClient):
         """
         from livestage.client.log_transfer import copy_log
 
-        return copy_log(self, Path(output_directory), on_progress)
+        return copy_log(self, parse_local_path(output_directory, "output_directory"), on_progress)
 
     def trim_log(
         self, snapshot: str | os.PathLike[str], on_progress: Callable[[int, int], None] | None = None
@@ -59,4 +59,4 @@ class Client(ApiClient):
         """
         from livestage.client.log_transfer import trim_log
 
-        return trim_log(self, Path(snapshot), on_progress)
+        return trim_log(self, parse_local_path(snapshot, "snapshot"), on_progress)

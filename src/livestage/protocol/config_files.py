@@ -16,6 +16,7 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import MANIFEST_FORMAT_VERSION, JobConfig, JobManifest
 from livestage.protocol.manifest_file import check_manifest_checksum, encode_manifest
 from livestage.protocol.nodes import NodeConfig, StoreConfig, TlsConfig
+from livestage.protocol.paths import parse_local_path
 
 T = TypeVar("T")
 
@@ -134,7 +135,8 @@ def _resolve_paths(value: Any, directory: Path) -> Any:
     fields = {name: _resolve_paths(getattr(value, name), directory) for name in value.__struct_fields__}
     for config_type, names in _PATH_FIELDS.items():
         if isinstance(value, config_type):
-            fields |= {name: str(directory / fields[name]) for name in names if fields[name] is not None}
+            paths = {name: fields[name] for name in names if fields[name] is not None}
+            fields |= {name: str(directory / parse_local_path(path, name)) for name, path in paths.items()}
     return msgspec.structs.replace(value, **fields)
 
 
