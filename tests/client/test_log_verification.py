@@ -163,26 +163,24 @@ def test_verify_fails_if_every_initial_snapshot_has_the_same_damage(tmp_path, ha
 
 @pytest.mark.cluster
 @pytest.mark.parametrize("has_model", [True, False])
-def test_verify_passes_an_intact_initial_snapshot_without_a_checksum(tmp_path, has_model):
+def test_verify_passes_an_initial_snapshot_without_a_checksum_only_with_the_model(tmp_path, has_model):
     with start_weights_only_job(tmp_path, False, is_damaged=False, has_model=has_model) as cluster:
-        assert ("were not checked" in run_command("log", "verify", cluster=cluster).stderr) != has_model
+        result = run_command("log", "verify", cluster=cluster, exit_code=int(not has_model))
+        assert ("is not verified" in result.stdout) != has_model
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize(
-    "has_checksum",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, reason="an earlier release's manifest has no checksum of a weights-only file"
-            ),
-        ),
-    ],
-)
-def test_equal_damage_to_every_initial_snapshot_is_found_without_the_model(tmp_path, has_checksum):
-    with start_weights_only_job(tmp_path, has_checksum, has_model=False) as cluster:
+def test_damaged_initial_snapshot_without_a_checksum_or_the_model_is_never_called_intact(tmp_path):
+    with start_weights_only_job(tmp_path, has_checksum=False, has_model=False) as cluster:
+        assert "log verify" in run_command("log", "copy", tmp_path / "copy", cluster=cluster).stderr
+        for arguments in ([], [tmp_path / "copy"]):
+            result = run_command("log", "verify", *arguments, cluster=cluster, exit_code=1)
+            assert "is not verified" in result.stdout and "first model code" in result.stdout
+
+
+@pytest.mark.cluster
+def test_equal_damage_to_every_initial_snapshot_is_found_without_the_model(tmp_path):
+    with start_weights_only_job(tmp_path, has_checksum=True, has_model=False) as cluster:
         result = run_command("log", "verify", cluster=cluster, exit_code=1)
         assert "differs from the initial_snapshot" in result.stdout
         cluster.wait_for_status(lambda status: "initial snapshot" in str(status.coordinators[0].disk_problem))

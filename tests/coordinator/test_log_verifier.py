@@ -8,7 +8,7 @@ import pytest
 
 from livestage.coordinator.consensus.lineage import MAX_ENDED_TERMS, Lineage
 from livestage.coordinator.consensus.peers import WORKER_TIMEOUT_S
-from livestage.coordinator.errors import UnavailableError
+from livestage.coordinator.errors import SequenceConflictError, UnavailableError
 from livestage.coordinator.health import _check_coordinators
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import Heartbeat
@@ -289,17 +289,17 @@ def test_halted_job_with_one_spare_accepts_a_batch(fleet: StoppedFleet, disk_slo
     assert fleet.submit_batch("next") == fleet.head + 1
 
 
-@pytest.mark.xfail(
-    strict=True, reason="no disk has a trace of a batch that only the restored coordinators had"
-)
-def test_batch_that_was_accepted_without_workers_is_missed_after_a_restore(fleet: StoppedFleet) -> None:
+def test_only_its_producer_notices_the_loss_of_a_batch_that_no_worker_witnessed(fleet: StoppedFleet) -> None:
+    """A limit in docs/guarantees.md: the restored disks are those of a job that never got the batch."""
     fleet.boot_nodes(fleet.cluster.coordinators + fleet.cluster.workers, "current")
     fleet.get_leader()
     fleet.stop_nodes(fleet.cluster.workers)
     fleet.save_images("saved")
     step = fleet.submit_batch("last")
     restore_all_coordinators(fleet)
-    assert (status := fleet.get_status()) is None or status.tail == step
+    error = call_method(fleet.simulation, "submit_batch", "last", 2, NORMAL_BATCH, 8, node=fleet.get_leader())
+    assert isinstance(error, SequenceConflictError) and error.last_sequence == 0
+    assert fleet.commit_batch("last") == step
 
 
 @pytest.mark.parametrize("is_archived", [False, True])
@@ -383,11 +383,18 @@ def test_unrecorded_history_is_chosen_as_the_refusal_advises(
     assert "first" in other.process.machine.node.copy.get_state().producers
 
 
-@pytest.mark.xfail(strict=True, reason="an old fleet cannot be told from a current one with dead servers")
-def test_old_fleet_starts_no_second_history(fleet: StoppedFleet) -> None:
-    fleet.boot_nodes([*fleet.cluster.coordinators[:2], *(nodes[0] for nodes in fleet.holders)], "old", True)
-    fleet.simulation.scheduler.run_for(30)
-    assert fleet.get_status() is None
+@pytest.mark.parametrize("newer_kind", ["coordinator", "worker"])
+def test_second_history_of_an_old_fleet_halts_when_a_newer_node_returns(
+    fleet: StoppedFleet, newer_kind: str
+) -> None:
+    """A limit in docs/guarantees.md: until then, the fleet is one whose other servers are dead."""
+    *coordinators, newer_coordinator = fleet.cluster.coordinators
+    holders, newer_holders = map(list, zip(*fleet.holders, strict=True))
+    fleet.boot_nodes(coordinators + holders, "old", True)
+    assert isinstance(fleet.submit_batch("second"), int)
+    fleet.boot_nodes([newer_coordinator if newer_kind == "coordinator" else newer_holders[0]], "current")
+    fleet.simulation.scheduler.run_for(10)
+    assert_refusal(fleet.simulation, "acknowledged data is missing.*history show")
 
 
 def test_wait_for_a_witness_counts_as_a_stall(fleet: StoppedFleet) -> None:

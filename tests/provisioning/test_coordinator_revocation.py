@@ -24,6 +24,7 @@ from livestage.provisioning.fleet import (
     update_fleet,
 )
 from livestage.provisioning.probe import probe_server
+from livestage.provisioning.renewal import Renewal
 from livestage.testbed.cluster import LocalCluster
 from livestage.transport.certificates import get_tls_paths, read_certificates
 from livestage.transport.identity import CertificateRole, create_client_context
@@ -219,24 +220,29 @@ def test_move_and_its_undo_keep_the_settings_of_an_edited_etcd_config(tmp_path):
     assert json.loads(path.read_text()) == expected
 
 
-UNRECORDED_MARK = pytest.mark.xfail(strict=True, reason="no file has the certificates' serial numbers")
-
-
-@pytest.mark.parametrize("is_moved", [False, pytest.param(True, marks=UNRECORDED_MARK)])
-def test_etcd_keys_of_an_earlier_release_are_revoked(tmp_path, is_moved):
+def test_etcd_keys_of_an_earlier_release_are_revoked(tmp_path):
     create_fleet(tmp_path, MANIFEST, FLEET)
     expected = read_serial_numbers(tmp_path / "nodes/c1")
     (tmp_path / "etcd-authority/serial-numbers.toml").unlink()
-    if is_moved:
-        shutil.rmtree(tmp_path / "nodes/c1")
     update_fleet(tmp_path, FLEET, ["c1"])
     assert read_revoked_numbers(tmp_path / "nodes/c2") == expected
 
 
-def test_unrecorded_etcd_keys_are_reported(tmp_path):
+def test_unrecorded_etcd_keys_are_reported_and_end_with_the_third_renewal_step(tmp_path):
+    """A limit in docs/guarantees.md: no file has their serial numbers."""
     create_fleet(tmp_path, MANIFEST, FLEET)
+    prefixes = (ETCD_CLIENT_PREFIX, ETCD_MEMBER_PREFIX)
+    old = {
+        item: read_certificates(get_tls_paths(tmp_path / "nodes/c1", item).certificate)[0]
+        for item in prefixes
+    }
     (tmp_path / "etcd-authority/serial-numbers.toml").unlink()
     shutil.rmtree(tmp_path / "nodes/c1")
     update_fleet(tmp_path, FLEET, ["c1"])
     (message,) = describe_etcd_revocation(tmp_path, ["c1"])
     assert "livestage renew" in message
+    for is_trusted in (True, True, False):
+        Renewal(tmp_path).run_next_step([], should_skip_unreachable=True)
+        for prefix, certificate in old.items():
+            authorities = read_certificates(get_tls_paths(tmp_path / "nodes/c2", prefix).authority)
+            assert (certificate.issuer in [item.subject for item in authorities]) == is_trusted

@@ -12,7 +12,7 @@ import typer
 from livestage.cli.import_options import AcceptLossOption, SubmitUnknownOption, create_policy, print_omissions
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import escape_text, format_table, print_json, show_progress
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import InvalidInputError, LivestageError
 
 if TYPE_CHECKING:
     from livestage.client.log_sources import LogSource
@@ -31,25 +31,19 @@ _TimeoutOption = Annotated[float, typer.Option("--timeout", min=0, help="Seconds
 DEFAULT_TIMEOUT_S = 5.0
 
 
-def check_initial_state(manifest: "JobManifest", snapshot: Path, is_model_required: bool) -> None:
+def check_initial_state(manifest: "JobManifest", snapshot: Path) -> None:
     """Raise unless `snapshot` gives the job's version 0. This imports PyTorch and the model."""
-    if not is_model_required and (problem := _find_installation_problem(manifest)) is not None:
-        message = f"The weights in {snapshot.name} were not checked, which needs the job's model: {problem}"
-        print(escape_text(message), file=sys.stderr)
-        return
-    from livestage.compute.manifest import create_initial_image
-
-    for stage in range(len(manifest.stages)):
-        create_initial_image(manifest, stage, snapshot)
-
-
-def _find_installation_problem(manifest: "JobManifest") -> str | None:
-    """Say why this host may not compute the job's version 0 from an intact snapshot."""
     try:
-        from livestage.compute.manifest import find_refusal
-    except ImportError as error:
-        return str(error)
-    return find_refusal(manifest)
+        from livestage.compute.manifest import create_initial_image
+
+        for stage in range(len(manifest.stages)):
+            create_initial_image(manifest, stage, snapshot)
+    except (ImportError, LivestageError) as error:
+        raise LivestageError(
+            f"the steps are intact, but {snapshot.name} is not verified: {error}. An earlier release stored "
+            "no checksum of it, so only the job's first model code can tell whether it is damaged. Install "
+            "that code, or replace the file by a full-state export with `livestage log trim`"
+        ) from error
 
 
 @contextlib.contextmanager
@@ -148,7 +142,7 @@ def verify_log(
     else:
         for result in results:
             steps = f"steps {result.first_step} to {result.last_step}" if result.last_step else "no steps"
-            print(f"{result.name}: {result.problem or f'intact, {steps}'}")
+            print(escape_text(f"{result.name}: {result.problem or f'intact, {steps}'}"))
     raise typer.Exit(int(any(result.problem for result in results)))
 
 
@@ -159,8 +153,19 @@ def copy_log(
     is_json: JsonOption = False,
 ) -> None:
     """Copy the log up to the head, with all that `livestage replay` needs."""
+    from livestage.storage.initial_snapshot import has_initial_snapshot_digest
+    from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
+
     with create_client(config) as client, show_progress("Copying steps") as update_progress:
         head = client.copy_log(output_directory, update_progress)
+        if (output_directory / INITIAL_SNAPSHOT_FILE).exists() and not has_initial_snapshot_digest(
+            client.get_manifest()
+        ):
+            print(
+                f"An earlier release stored no checksum of {INITIAL_SNAPSHOT_FILE}. Run `livestage log "
+                "verify` on the copy, with the job's first model code.",
+                file=sys.stderr,
+            )
     if is_json:
         print_json({"head": head, "path": str(output_directory)})
     else:

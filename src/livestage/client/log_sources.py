@@ -35,8 +35,8 @@ from livestage.storage.store_copy_file import CopyContents, read_store_copy
 
 MAX_VERIFICATION_ATTEMPT_COUNT = 5
 
-InitialStateCheck = Callable[[JobManifest, Path, bool], None]
-"""Builds version 0 from an initial snapshot. The flag says whether an absent model is an error."""
+InitialStateCheck = Callable[[JobManifest, Path], None]
+"""Raises unless an initial snapshot builds version 0."""
 
 
 class LogSource(Protocol):
@@ -103,7 +103,7 @@ class DirectoryLog:
         checksum = check_initial_snapshot(path, manifest)
         if not has_initial_snapshot_digest(self._reader.manifest):
             # The checksum of a copy shows only the damage since `log copy`.
-            self._check_initial_state(manifest, path, not has_initial_snapshot_digest(manifest))
+            self._check_initial_state(manifest, path)
         return checksum
 
     def find_required_step(self) -> int:
@@ -166,7 +166,7 @@ class ClusterLog:
             path, manifest = Path(scratch_directory) / INITIAL_SNAPSHOT_FILE, self.get_manifest()
             checksum = download_coordinator_initial_snapshot(self._client, manifest, path, self._coordinator)
             if not has_initial_snapshot_digest(manifest):
-                self._check_initial_state(manifest, path, False)
+                self._check_initial_state(manifest, path)
             return checksum
 
     def find_required_step(self) -> int:

@@ -55,8 +55,8 @@ def plan_resubmission(job: StoppedJob, snapshot: Path, policy: ImportPolicy) -> 
     skipped = policy.decide_unknown_batches(
         unnamed,
         "were queued by version 0.1, which stored their producers only in the metadata store. Start the old "
-        "job's coordinators and store once with this version. If the store is lost, you must decide: the feed "
-        "sends its batches again, so it needs none of them",
+        "job's coordinators and store once with this version. If the store is lost, you must decide: the "
+        "feed sends its batches again, so it needs none of them",
     )
     batches = batch_import.fill_sequence_gaps(
         [b for b in batches if b.record.producer], job.get_last_batches()

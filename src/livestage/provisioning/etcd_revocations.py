@@ -133,7 +133,8 @@ def describe_etcd_revocation(directory: Path, names: Collection[str]) -> list[st
     ):
         messages.append(
             f"{directory} has no record of the old etcd certificates of {format_names(unrecorded_names)}. "
-            "They stay valid until `livestage renew` replaces the authority."
+            "etcd revokes only by serial number, so they are NOT revoked. Run `livestage renew` now: its "
+            "third step ends them (docs/security.md#renewing-certificates)."
         )
     return messages
 

@@ -1,0 +1,59 @@
+# Batches have an origin
+
+## Problem
+
+`rollback --retrain` submitted a batch again as `retrain-N`, and `history carry-over` as `carried-over-KEY`. Both dropped the first sequence number, and
+the first one also the producer. So `carry-over` inferred which batches a job had from bytes, names and counts: five matching passes, a search for the
+originals of each retraining, and commit times for trimmed logs. Each fix added a pass. Three known bugs of that inference remained, which
+repeated or omitted a batch, and a fourth was in `log resubmit`.
+
+## Decision
+
+A batch is `(producer, sequence, digest)` at its first acknowledgement. An import keeps that origin, and `carry-over` is a set difference: the batches that the
+abandoned head has applied or queued, minus those of the job's steps after the last common one.
+
+| Where to store it | Result |
+|---|---|
+| A sixth field of `BatchRecord` with a default | Failed. I expected `omit_defaults` to drop a trailing default of an array. msgspec 0.23 writes `nil`, which changes the hash of every old record |
+| The origin as the record's own producer and number | Not built. The leader finds a repeated batch by searching backward for falling numbers, and the checkers rely on one step for each number |
+| In the producer's name | Not built. One producer for each batch exceeds the limit of 4,096 |
+| **A union in the producer's position** | Old records keep their bytes, and an old release refuses a new record instead of dropping its origin |
+
+The batch index needs the origin too. Its blocks are at fixed offsets, so version 2 keeps the row's 40 bytes: the record hash shrinks from 16 bytes to 8, since it is compared
+with one hash only, and the origin gets 6, since it is compared only among equal digests.
+
+Equal bytes of one producer under two numbers used to match, and now do not. That is right for a producer whose batches can be equal, and repeats data for one that
+sent it again under other numbers. No rule serves both, so the command names those steps.
+
+## What stays undecidable
+
+An earlier release's imports have no origin, and a trim without an index leaves nothing. The old code guessed, and printed a note. Now one rule refuses before anything is submitted.
+
+My first remedy was `--on-unknown skip|submit`. A test showed it to be none: without the common step, the undecided steps include the common ones, so `submit`
+repeated three batches and `skip` lost one. `--submit-unknown` therefore takes steps.
+
+One case is decided without the operator: a batch whose number is still free, in a job whose carried-over batches are all visible, cannot be among the trimmed steps.
+
+A batch of an earlier release that is imported now gets its old name as its origin, such as `retrain-5#1`, so that a repeat finds it. Two abandoned histories
+of an earlier release can both have that name with equal bytes from different producers. The second then counts as the first.
+
+## The cursor
+
+A producer's cursor is in the value of its last batch, and not under its own key. A transaction has up to 24 batches and 48 deletions of archived records, and a third
+operation for each batch could exceed etcd's 128.
+
+One invariant keeps it usable: the cursor is that of batch `last_sequence`. "Never adopt a carried-over batch's cursor" was the first plan. With free numbers kept, it
+leaves a producer at the new number and the old position, so it sends every carried row again. Instead, a producer continues with the abandoned history's numbers and cursors
+if its cursor equals that history's at the same number. Otherwise all its batches become `carried-over`, and neither changes.
+
+## Not shared
+
+`log resubmit` uses the same selection, checks and submission, but finds what the successor has from its sequence numbers. They are exact there, and reading origins
+would need the successor to commit its queue, which it cannot before `recover`. Retraining stays in the leader, which must finish it without the command.
+
+## Size
+
+| | Before | After |
+|---|---|---|
+| Lines of `client/` for selection, matching, carry-over and resubmission | 1,128 | 755 |
+| Tests that are expected to fail | 4 | 0 |
