@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from livestage.client import resubmission
+from livestage.client import batch_import, resubmission
+from livestage.client.batch_import import ImportPolicy
 from livestage.client.stopped_job import StoppedJob
 from livestage.protocol.errors import InvalidInputError
 from livestage.storage.snapshot_check import verify_snapshot
@@ -40,7 +41,7 @@ def test_resized_weights_need_no_tensor_of_the_old_shape(
     safetensors.numpy.save_file(tensors, weights)
     monkeypatch.setattr(resubmission, "download_initial_snapshot", lambda _, path: shutil.copy(weights, path))
     monkeypatch.setattr(resubmission, "_verify_job_snapshot", lambda _, path: verify_snapshot(path))
-    monkeypatch.setattr(resubmission, "validate_batch", lambda payload, schema: 1)
+    monkeypatch.setattr(batch_import, "validate_batch", lambda payload, schema: 1)
     config = msgspec.structs.replace(successor.manifest.config, initial_snapshot=str(weights))
     successor.manifest = msgspec.structs.replace(
         successor.manifest, config=config, initial_snapshot_step=export_step
@@ -49,7 +50,9 @@ def test_resized_weights_need_no_tensor_of_the_old_shape(
     for number in range(STEP + 1):
         old.append_batch(b"%d" % number, "a")
     old.commit_queue()
-    plan = resubmission.plan_resubmission(StoppedJob([old.write_directory(tmp_path / "old")], 1), snapshot)
+    plan = resubmission.plan_resubmission(
+        StoppedJob([old.write_directory(tmp_path / "old")], 1), snapshot, ImportPolicy()
+    )
     if is_accepted:
         resubmission.submit_batches(successor, plan, lambda *_: None)
     else:

@@ -8,7 +8,7 @@ import pytest
 from safetensors.torch import save_file
 
 from livestage.client import AccessDeniedError, BackpressureError, Client, ConflictError, UnavailableError
-from livestage.client.trimmed_steps import iterate_trimmed_steps
+from livestage.client.job_history import iterate_trimmed_steps
 from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import Role

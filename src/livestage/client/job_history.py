@@ -35,7 +35,7 @@ def read_divergence(
     if first_step > 1 and (first_record := client.get_commit_record(first_step)) is not None:
         if find_other_hash(first_step - 1) == first_record.previous_hash:
             return Divergence(first_step - 1, rows, True)
-        for row in _iterate_trimmed_steps(client, first_record):
+        for row in iterate_trimmed_steps(client, first_record):
             if (find_other_hash(row.step) or b"").startswith(row.record_hash):
                 return Divergence(row.step, rows, True)
             rows.append(row)
@@ -50,7 +50,7 @@ def _iterate_logged_steps(client: ApiClient, first_step: int, head: int) -> Iter
         yield from map(create_row, reversed(commits))
 
 
-def _iterate_trimmed_steps(client: ApiClient, first_record: CommitRecord) -> Iterator[IndexRow]:
+def iterate_trimmed_steps(client: ApiClient, first_record: CommitRecord) -> Iterator[IndexRow]:
     """Yield the steps before `first_record`, the newest first, while some live coordinator has them."""
     names = list_live_coordinators(client)
 
