@@ -92,6 +92,9 @@ class Cluster:
         offset = index % settings.host_worker_count if index < settings.server_count else 0
         return f"w{index - offset}:{1 + offset}"
 
+    def get_zone(self, worker: Node) -> str:
+        return f"zone{int(worker.name[1:]) % self.settings.zone_count}"
+
     def get_node(self, name: str) -> Node:
         return self.network.nodes[name]
 
@@ -128,8 +131,7 @@ class Cluster:
             )
             process.check_invariants = partial(_check_coordinator_invariants, process.machine)
         else:
-            zone = f"zone{int(node.name[1:]) % self.settings.zone_count}"
-            config = WorkerConfig(**common, address=self.get_address(node.name), zone=zone)
+            config = WorkerConfig(**common, address=self.get_address(node.name), zone=self.get_zone(node))
             process.machine = Worker(
                 process,
                 node.disk,

@@ -66,6 +66,11 @@ class FaultInjector:
             and not node.disk.has_corrupt_file()
         ]
 
+    def start_until_heal(self, start_fault: Callable[[], None]) -> None:
+        self._default_duration_s = math.inf
+        start_fault()
+        self._default_duration_s = None
+
     def start_permanent_fault(self, node: Node) -> None:
         """Make `node` useless in one way until `heal`."""
         names = frozenset([node.name])
@@ -84,13 +89,13 @@ class FaultInjector:
             )
             if self._are_computations_compared():
                 faults += (lambda: self._set_temporarily(node, "has_faulty_processor", True, False),)
-        self._start_until_heal(self._random.choice(faults))
+        self.start_until_heal(self._random.choice(faults))
 
     def disconnect_nodes(self, nodes: list[Node]) -> None:
         """Disconnect `nodes` from all others, until `heal`."""
         names = frozenset(node.name for node in nodes)
         faults = LinkFault(names, loss_probability=1.0), LinkFault(None, names, loss_probability=1.0)
-        self._start_until_heal(lambda: self._add_link_faults("two_way_partition", *faults))
+        self.start_until_heal(lambda: self._add_link_faults("two_way_partition", *faults))
 
     def start_migration_fault(self, node: Node) -> None:
         """Keep `node` from copying a state until `heal`, while the coordinators hear it."""
@@ -103,7 +108,7 @@ class FaultInjector:
             lambda: self._add_link_faults("corrupt_chunks", corruption),
             lambda: self._set_temporarily(node.disk, "is_full", True, False),
         )
-        self._start_until_heal(self._random.choice(faults))
+        self.start_until_heal(self._random.choice(faults))
 
     # Processes.
 
@@ -342,11 +347,6 @@ class FaultInjector:
         self._cluster.on_capture = flip_once
 
     # Helpers.
-
-    def _start_until_heal(self, start_fault: Callable[[], None]) -> None:
-        self._default_duration_s = math.inf
-        start_fault()
-        self._default_duration_s = None
 
     def _choose_stage(self) -> int:
         return self._random.randrange(self._cluster.settings.shape.stage_count)

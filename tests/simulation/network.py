@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 
 MAX_QUEUE_S = 0.05
 FRAME_OVERHEAD_BYTES = 40
+IDLE_TIMEOUT_S = 60.0
+"""The transport closes a connection that is idle for this long."""
 
 
 @dataclass(eq=False)
@@ -55,6 +57,10 @@ class Network:
         self.observers: dict[type[Message], Callable[[Node, str, Message], None]] = {}
         """Called for each sent message of a type, before any fault applies."""
         self.traced_types: tuple[str, ...] = ()
+        self.undialable_names: set[str] = set()
+        """These nodes receive messages only on connections that they have opened, as behind NAT."""
+        self._connection_times: dict[tuple[object, object, bool], float] = {}
+        """When each connection of such a node was last used, by dialing process, peer process and channel."""
         self._scheduler = scheduler
         self._random = generator
         self._faults: dict[LinkFault, list[tuple[Node, Node, Message]]] = {}
@@ -81,12 +87,27 @@ class Network:
                 f"{self._scheduler.now:9.4f} {sender.name:<8} -> {peer} {format_value(message)}"
             )
         receiver = self.nodes.get(peer)
-        if receiver is None:
+        if receiver is None or (
+            self.undialable_names and not self._use_connection(sender, receiver, message)
+        ):
             return
         if self._faults:
             self._apply_faults(sender, receiver, message)
         else:
             self._transmit(sender, receiver, message, 0.0)
+
+    def _use_connection(self, sender: "Node", receiver: "Node", message: Message) -> bool:
+        """Return whether `sender` has a connection to `receiver` for `message`, or can open one."""
+        now, is_bulk = self._scheduler.now, isinstance(message, BulkMessage)
+        key = (sender.process, receiver.process, is_bulk)
+        if receiver.name in self.undialable_names:
+            key = (receiver.process, sender.process, is_bulk)
+            if now - self._connection_times.get(key, -IDLE_TIMEOUT_S) >= IDLE_TIMEOUT_S:
+                return False
+        elif sender.name not in self.undialable_names:
+            return True
+        self._connection_times[key] = now
+        return True
 
     def _apply_faults(self, sender: "Node", receiver: "Node", message: Message) -> None:
         draw, delay_s = self._random.random, 0.0

@@ -5,11 +5,12 @@ import random
 import statistics
 import time
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 from livestage.protocol.status import HaltReason, JobState
 from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY
+from tests.simulation import degradation_scenarios
 from tests.simulation.coordinator_changes import CoordinatorOperator
 from tests.simulation.floor_checker import check_floor_periodically
 from tests.simulation.node import Node
@@ -19,9 +20,10 @@ from tests.simulation.resources import check_resources
 from tests.simulation.restores import RollbackOperator
 from tests.simulation.revisions import Updater
 from tests.simulation.scheduler import Violation
-from tests.simulation.settings import add_shards, draw_settings, share_hosts
+from tests.simulation.settings import add_shards, add_zones, draw_settings, share_hosts
 from tests.simulation.simulation import (
     CONVERGENCE_LIMIT_S,
+    DRAIN_NOTICE_S,
     RESUME_LIMIT_S,
     STALL_LIMIT_S,
     Simulation,
@@ -30,7 +32,6 @@ from tests.simulation.simulation import (
 
 RESOURCE_CHECK_PROBABILITY = 0.1
 EXPORT_CHECK_PROBABILITY = 0.1
-DRAIN_NOTICE_S = 60.0
 FIRST_SHARDED_SEED = 1_000_000
 """From this seed on, the job has several shards."""
 FIRST_SINGLE_COMPUTATION_SEED = 2_000_000
@@ -46,6 +47,8 @@ FIRST_HALTED_RECLAIM_OFFSET = 800_000
 """From this offset on, a fifth of the seeds has the profile `halted_reclaim`."""
 COORDINATOR_CHANGE_SEEDS = range(5_000_000, 6_000_000)
 """These have the profile `coordinators`, and neither shards, updates nor rollbacks."""
+DEGRADATION_SEEDS = range(100_000_000, 102_000_000)
+"""These have one of `DEGRADATION_PROFILES`, and no updates or rollbacks. The second million has shards."""
 
 
 @dataclass(frozen=True)
@@ -61,22 +64,35 @@ class RunResult:
     durations: dict[str, float]
 
 
+def has_updates(seed: int) -> bool:
+    return (
+        seed >= FIRST_REVISED_SEED and seed not in COORDINATOR_CHANGE_SEEDS and seed not in DEGRADATION_SEEDS
+    )
+
+
+def has_shards(seed: int) -> bool:
+    first_seed = DEGRADATION_SEEDS.start if seed in DEGRADATION_SEEDS else 0
+    return seed - first_seed >= FIRST_SHARDED_SEED and seed not in COORDINATOR_CHANGE_SEEDS
+
+
 @contextlib.contextmanager
 def run_rollbacks(simulation: Simulation) -> Iterator[None]:
     """Have an operator roll the job back repeatedly, if the seed's range has rollbacks."""
     seed, operator = simulation.cluster.seed, None
-    if seed >= FIRST_ROLLBACK_SEED and seed not in COORDINATOR_CHANGE_SEEDS:
+    if seed >= FIRST_ROLLBACK_SEED and has_updates(seed):
         operator = RollbackOperator(simulation.cluster, Operations(simulation).perform_log_trim)
     yield
     if operator is not None:
         operator.is_stopped = True
 
 
-def disturb_cluster(simulation: Simulation, duration_s: float) -> None:
+def disturb_cluster(
+    simulation: Simulation, duration_s: float, extra_faults: Sequence[Callable[[], None]] = ()
+) -> None:
     """Inject a random subset of the kinds of fault, so that no kind always masks another."""
     generator, scheduler = simulation.random, simulation.scheduler
     actions = simulation.faults.list_faults() + Operations(simulation).list_operations()
-    actions = generator.sample(actions, generator.choice((2, 4, 8, len(actions))))
+    actions = generator.sample(actions, generator.choice((2, 4, 8, len(actions)))) + list(extra_faults)
     mean_gap_s, end_s = generator.choice((0.3, 1.0, 2.5)), scheduler.now + duration_s
     with run_rollbacks(simulation):
         while scheduler.now < end_s:
@@ -370,6 +386,29 @@ def run_coordinator_changes(simulation: Simulation) -> None:
     heal_and_require_progress(simulation, "coordinator_changes")
 
 
+def run_degraded_chaos(simulation: Simulation) -> None:
+    """Degradations overlap with faults of every other kind."""
+    simulation.warm_up()
+    disturb_cluster(simulation, simulation.random.uniform(5, 25), simulation.faults.list_degradations())
+    heal_and_require_progress(simulation, "faults")
+
+
+def end_with_healing(run_scenario: Callable[[Simulation], None]) -> Callable[[Simulation], None]:
+    def run_profile(simulation: Simulation) -> None:
+        run_scenario(simulation)
+        heal_and_require_progress(simulation, "faults")
+
+    return run_profile
+
+
+DEGRADATION_PROFILES = {
+    "degraded_chaos": run_degraded_chaos,
+    "undialable_holder": end_with_healing(degradation_scenarios.run_undialable_holder),
+    "changing_delay": end_with_healing(degradation_scenarios.run_drain_with_changing_delay),
+    "lost_large_packets": end_with_healing(degradation_scenarios.run_lost_large_packets),
+    "zone_outages": end_with_healing(degradation_scenarios.run_zone_outages),
+    "slow_coordinators": end_with_healing(degradation_scenarios.run_slow_coordinators),
+}
 PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
     "chaos": (39, run_chaos),
     "one_survivor": (25, run_one_survivor),
@@ -381,6 +420,7 @@ PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
     "failed_migration": (2, run_failed_migration),
     "halted_reclaim": (0, run_halted_reclaim),
     "coordinators": (0, run_coordinator_changes),
+    **{name: (0, run_profile) for name, run_profile in DEGRADATION_PROFILES.items()},
 }
 """Name to percentage of seeds, and function."""
 
@@ -396,23 +436,26 @@ def run_seed(
     drawn_profile = generator.choices(list(PROFILES), [weight for weight, _ in PROFILES.values()])[0]
     if seed % SEEDS_PER_GROUP >= FIRST_HALTED_RECLAIM_OFFSET and seed % 5 == 0:
         drawn_profile = "halted_reclaim"
-    if changes_coordinators := seed in COORDINATOR_CHANGE_SEEDS:
+    if seed in COORDINATOR_CHANGE_SEEDS:
         drawn_profile = "coordinators"
+    if seed in DEGRADATION_SEEDS:
+        drawn_profile = list(DEGRADATION_PROFILES)[seed % len(DEGRADATION_PROFILES)]
     profile, settings, violation = profile or drawn_profile, draw_settings(generator, server_count), None
-    if seed >= FIRST_SHARDED_SEED and not changes_coordinators:
+    if has_shards(seed):
         settings = add_shards(
             settings, generator, 1 if FIRST_SINGLE_COMPUTATION_SEED <= seed < FIRST_REVISED_SEED else 2
         )
     if seed % SEEDS_PER_GROUP >= FIRST_SHARED_HOST_OFFSET:
         settings = share_hosts(settings, generator)
-    has_updates = seed >= FIRST_REVISED_SEED and not changes_coordinators
+    if profile == "zone_outages":
+        settings = add_zones(settings)
     if trace is not None:
         trace(f"seed {seed}, {profile}, {settings}")
     with create_simulation(seed, settings, trace) as simulation:
         simulation.cluster.network.traced_types = traced_messages
         try:
             check_floor_periodically(simulation)
-            if has_updates:
+            if has_updates(seed):
                 # A lower target of holders would end the migration that must fail.
                 simulation.updater = Updater(simulation.cluster, keeps_target=profile == "failed_migration")
             PROFILES[profile][1](simulation)

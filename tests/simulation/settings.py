@@ -1,6 +1,7 @@
 """The size and speed of a simulated fleet, drawn from the seed."""
 
 import contextlib
+import math
 import random
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
@@ -116,6 +117,14 @@ def share_hosts(settings: Settings, generator: random.Random) -> Settings:
     while not settings.has_two_hosts_per_stage:
         settings = replace(settings, server_count=settings.server_count + 1)
     return settings
+
+
+def add_zones(settings: Settings) -> Settings:
+    """Use several zones, and enough servers that the job can run without any one of them."""
+    zone_count = max(2, settings.zone_count)
+    zone_server_count = math.ceil(2 * settings.shape.stage_count / (zone_count - 1))
+    server_count = max(settings.server_count, zone_count * zone_server_count)
+    return replace(settings, zone_count=zone_count, server_count=server_count, host_worker_count=1)
 
 
 def draw_settings(generator: random.Random, server_count: int | None = None) -> Settings:

@@ -9,9 +9,9 @@ from tests.simulation.checkers import BatchChecker, ControlChecker, CopyChecker,
 from tests.simulation.clients import ApiClient, Producer
 from tests.simulation.cluster import Cluster
 from tests.simulation.commands import CommandChecker, Operator
+from tests.simulation.degradations import DegradationInjector
 from tests.simulation.executor import RAISING_BATCH
 from tests.simulation.exports import ExportClient
-from tests.simulation.faults import FaultInjector
 from tests.simulation.node import Node
 from tests.simulation.revisions import Updater
 from tests.simulation.scheduler import Violation
@@ -21,6 +21,7 @@ RESUME_LIMIT_S = 30.0
 STALL_LIMIT_S = 5.0
 """The two bounds of P4."""
 CONVERGENCE_LIMIT_S = 120.0
+DRAIN_NOTICE_S = 60.0
 _OPERATOR_INTERVAL_S = 1.0
 
 
@@ -31,7 +32,7 @@ class Simulation:
         self.scheduler = cluster.scheduler
         self.history = cluster.history
         self.random = cluster.create_generator("scenario")
-        self.faults = FaultInjector(cluster)
+        self.faults = DegradationInjector(cluster)
         self.api = ApiClient(cluster, cluster.create_generator("operator"))
         self.batches = BatchChecker(cluster)
         self.log = LogChecker(cluster, self.batches)
