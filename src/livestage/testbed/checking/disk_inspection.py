@@ -4,7 +4,8 @@ import contextlib
 import mmap
 from pathlib import Path
 
-from livestage.coordinator.schema import StoredState
+import msgspec
+
 from livestage.protocol.digests import compute_stream_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Role
@@ -15,6 +16,18 @@ from livestage.storage.log_format import LOG_DIRECTORY
 from livestage.storage.log_reader import LogReader
 from livestage.storage.store_copy_file import read_store_copy
 from livestage.testbed.checking.history import StoredCheckpoint, StoredMembership, StoredRecord, WorkerDisk
+
+
+class _Member(msgspec.Struct, array_like=True):
+    """The leading fields of an item of the stored membership."""
+
+    name: str
+    address: str
+    zone: str
+    is_permanent: bool
+    incarnation: int
+    role: Role
+    stage: int | None
 
 
 def inspect_worker_disk(node: str, data_directory: Path, time_s: float) -> WorkerDisk:
@@ -58,7 +71,13 @@ def inspect_coordinator_log(data_directory: Path) -> dict[int, str]:
 
 def inspect_membership(data_directory: Path) -> StoredMembership:
     """Return version 0 if the coordinator has no copy of the metadata store."""
-    state = StoredState.decode(read_store_copy(LocalFileSystem(data_directory))[0].values)
-    members = (member for member in state.members if member.role in (Role.HOLDER, Role.LEARNER))
-    stages = {member.name: member.stage for member in members if member.stage is not None}
-    return StoredMembership(version=state.membership_version, stages=stages)
+    values = read_store_copy(LocalFileSystem(data_directory))[0].values
+    if "data/membership" not in values:
+        return StoredMembership(version=0, stages={})
+    stages = {
+        member.name: member.stage
+        for member in msgspec.msgpack.decode(values["data/membership"], type=list[_Member])
+        if member.role in (Role.HOLDER, Role.LEARNER) and member.stage is not None
+    }
+    version = msgspec.msgpack.decode(values["guard/membership_version"], type=int)
+    return StoredMembership(version=version, stages=stages)
