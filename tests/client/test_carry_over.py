@@ -389,7 +389,8 @@ def test_cursor_is_adopted_only_if_it_continues_the_producer(tmp_path, own_curso
         with contextlib.suppress(InterruptedError):
             run_carry_over(own, directories)
         own.request_limit = None
-        run_carry_over(own, directories)
+        result = run_carry_over(own, directories)
+        assert result.diverged_producers == ({"a"} if own_cursor == "own" and result.batch_count else set())
         assert (own.get_last_sequence("a"), own.get_producer("a").cursor) == expected
         assert own.get_producer("carried-over").cursor is None
         assert sorted(own.payloads) == sorted({*initial, *other.states[-1]})

@@ -31,6 +31,8 @@ class CarryOverResult:
     """Steps whose updates the job has, and that an abandoned history rolled back."""
     duplicate_steps: list[int] = field(default_factory=list)
     """Abandoned steps that were submitted, and whose bytes the job also has with another origin."""
+    diverged_producers: set[str] = field(default_factory=set)
+    """Those that keep the job's cursor, and so can send the data of the submitted batches again."""
 
 
 class _KeySet:
@@ -97,8 +99,10 @@ def _carry_over_history(
         client, other, batch_import.list_submitted_records(batches), policy, "Repeat the other's `update`"
     )
     batches = batch_import.omit_batches(batches, rejected)
-    batch_import.submit_planned_batches(client, other, _assign_sequences(other, batches, producers))
+    diverged = _find_diverged_producers(other, batches, producers)
+    batch_import.submit_planned_batches(client, other, _assign_sequences(other, batches, producers, diverged))
     records = batch_import.list_submitted_records(batches)
+    result.diverged_producers |= diverged.intersection(record.producer for record in records)
     result.batch_count += len(records)
     result.duplicate_steps += [
         item.step for item in records if unmatched_keys.has_bytes(identify_batch(item))
@@ -175,19 +179,29 @@ def _list_possibly_trimmed(
     ]
 
 
-def _assign_sequences(
+def _find_diverged_producers(
     other: StoppedJob, batches: Sequence[PlannedBatch], producers: Mapping[str, ProducerResponse]
-) -> list[PlannedBatch]:
-    """Keep each number that is free, and advance the producers over those that are not submitted.
+) -> set[str]:
+    """Return those whose cursor differs from the abandoned history's at the job's last sequence number."""
+    return {
+        record.producer
+        for record, _ in batches
+        if (producer := producers.get(record.producer)) is not None
+        and record.sequence == producer.last_sequence
+        and other.find_cursor(record) != producer.cursor
+    }
 
-    A producer whose cursor differs from the abandoned history's at that number keeps its number and cursor.
-    """
-    last_sequences = {name: producer.last_sequence for name, producer in producers.items()}
-    carried_sequence = last_sequences.pop(CARRIED_OVER_PRODUCER)
-    for record, _ in batches:
-        is_last = record.sequence == last_sequences.get(record.producer)
-        if is_last and other.find_cursor(record) != producers[record.producer].cursor:
-            del last_sequences[record.producer]
+
+def _assign_sequences(
+    other: StoppedJob,
+    batches: Sequence[PlannedBatch],
+    producers: Mapping[str, ProducerResponse],
+    diverged: set[str],
+) -> list[PlannedBatch]:
+    """Keep the free numbers, and advance over those that are not submitted, except for `diverged`."""
+    names = producers.keys() - diverged - {CARRIED_OVER_PRODUCER}
+    last_sequences = {name: producers[name].last_sequence for name in names}
+    carried_sequence = producers[CARRIED_OVER_PRODUCER].last_sequence
     assigned = []
     for record, is_submitted in batch_import.fill_sequence_gaps(batches, other.get_last_batches()):
         if record.sequence > last_sequences.get(record.producer, record.sequence):
