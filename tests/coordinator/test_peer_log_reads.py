@@ -124,7 +124,7 @@ def restore_other_log(simulation, node, entry):
     for name in node.disk.list_directory("log"):
         if name.endswith(".segment"):
             node.disk.delete(f"log/{name}")
-    record = replace(entry.record, batch=replace(entry.record.batch, producer="other"))
+    record = replace(entry.record, batch=replace(entry.record.batch, source="other"))
     LogWriter(node.disk, manifest).append_entries([entry._replace(record=record)])
     simulation.cluster.start_node(node)
     simulation.scheduler.run_for(5)
@@ -156,7 +156,7 @@ def test_slow_search_runs_once_and_only_while_its_request_is_repeated(
 ):
     simulation, entry = refilling_leader
     reader = simulation.cluster.get_leader().process.machine.node.leader.log_reader
-    batch, steps, results = replace(entry.record.batch, step=1000, producer="rare"), [], []
+    batch, steps, results = replace(entry.record.batch, step=1000, source="rare"), [], []
 
     def read_one_record(first_step, last_step, callback):
         steps.append(first_step)
