@@ -9,9 +9,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from livestage.cli.import_options import AcceptLossOption, SubmitUnknownOption, create_policy, print_omissions
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import escape_text, format_table, print_json, show_progress
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import InvalidInputError, LivestageError
 
 if TYPE_CHECKING:
     from livestage.client.log_sources import LogSource
@@ -30,25 +31,19 @@ _TimeoutOption = Annotated[float, typer.Option("--timeout", min=0, help="Seconds
 DEFAULT_TIMEOUT_S = 5.0
 
 
-def check_initial_state(manifest: "JobManifest", snapshot: Path, is_model_required: bool) -> None:
+def check_initial_state(manifest: "JobManifest", snapshot: Path) -> None:
     """Raise unless `snapshot` gives the job's version 0. This imports PyTorch and the model."""
-    if not is_model_required and (problem := _find_installation_problem(manifest)) is not None:
-        message = f"The weights in {snapshot.name} were not checked, which needs the job's model: {problem}"
-        print(escape_text(message), file=sys.stderr)
-        return
-    from livestage.compute.manifest import create_initial_image
-
-    for stage in range(len(manifest.stages)):
-        create_initial_image(manifest, stage, snapshot)
-
-
-def _find_installation_problem(manifest: "JobManifest") -> str | None:
-    """Say why this host may not compute the job's version 0 from an intact snapshot."""
     try:
-        from livestage.compute.manifest import find_refusal
-    except ImportError as error:
-        return str(error)
-    return find_refusal(manifest)
+        from livestage.compute.manifest import create_initial_image
+
+        for stage in range(len(manifest.stages)):
+            create_initial_image(manifest, stage, snapshot)
+    except (ImportError, LivestageError) as error:
+        raise LivestageError(
+            f"the steps are intact, but {snapshot.name} is not verified: {error}. An earlier release stored "
+            "no checksum of it, so only the job's first model code can tell whether it is damaged. Install "
+            "that code, or replace the file by a full-state export with `livestage log trim`"
+        ) from error
 
 
 @contextlib.contextmanager
@@ -110,6 +105,8 @@ def _format_record(record: "CommitRecord") -> tuple[object, ...]:
         control.kind.value + ("" if control.value is None else f" {control.value:g}")
         for control in record.controls
     ]
+    if summary.origin is not None:
+        notes.append(f"origin {summary.origin.producer}#{summary.origin.sequence}")
     return (
         record.step,
         f"{datetime.datetime.fromtimestamp(record.committed_unix_s, datetime.UTC):%Y-%m-%d %H:%M:%S}",
@@ -145,7 +142,7 @@ def verify_log(
     else:
         for result in results:
             steps = f"steps {result.first_step} to {result.last_step}" if result.last_step else "no steps"
-            print(f"{result.name}: {result.problem or f'intact, {steps}'}")
+            print(escape_text(f"{result.name}: {result.problem or f'intact, {steps}'}"))
     raise typer.Exit(int(any(result.problem for result in results)))
 
 
@@ -156,8 +153,19 @@ def copy_log(
     is_json: JsonOption = False,
 ) -> None:
     """Copy the log up to the head, with all that `livestage replay` needs."""
+    from livestage.storage.initial_snapshot import has_initial_snapshot_digest
+    from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
+
     with create_client(config) as client, show_progress("Copying steps") as update_progress:
         head = client.copy_log(output_directory, update_progress)
+        if (output_directory / INITIAL_SNAPSHOT_FILE).exists() and not has_initial_snapshot_digest(
+            client.get_manifest()
+        ):
+            print(
+                f"An earlier release stored no checksum of {INITIAL_SNAPSHOT_FILE}. Run `livestage log "
+                "verify` on the copy, with the job's first model code.",
+                file=sys.stderr,
+            )
     if is_json:
         print_json({"head": head, "path": str(output_directory)})
     else:
@@ -201,37 +209,31 @@ def resubmit_batches(
             help="The old job's, for directories of version 0.1. Default: this job's, and at least 3.",
         ),
     ] = None,
-    is_loss_accepted: Annotated[
-        bool,
-        typer.Option("--accept-loss", help="Continue although acknowledged batches may be missing for good."),
-    ] = False,
+    is_loss_accepted: AcceptLossOption = False,
+    submitted_steps: SubmitUnknownOption = None,
     config: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Submit a stopped job's batches after a snapshot to its successor. Repeating it submits none twice."""
     from livestage.client import resubmission
-    from livestage.client.batch_selection import report_damage
     from livestage.client.stopped_job import StoppedJob
 
+    policy = create_policy(is_loss_accepted, submitted_steps)
     with create_client(config) as client:
         job = StoppedJob(data_directories, coordinator_count or max(3, len(client.config.coordinators)))
-        losses: list[str] = []
         if (gap := job.find_gap()) is not None:
-            report_damage(gap, is_loss_accepted, losses)
-        plan = resubmission.plan_resubmission(job, snapshot, is_loss_accepted)
+            policy.report_damage(gap)
+        plan = resubmission.plan_resubmission(job, snapshot, policy)
         with show_progress("Submitting batches") as update_progress:
             resubmission.submit_batches(client, plan, update_progress)
     batch_count = len(plan.list_submitted_records())
-    for loss in (losses := losses + plan.losses):
-        print(f"Acknowledged data may be missing: {loss}.", file=sys.stderr)
-    if not plan.are_producers_known:
-        print(
-            "The directories do not name the queued batches' producers, so no sequence number was carried "
-            "over. Continue with new input only.",
-            file=sys.stderr,
-        )
+    print_omissions(policy)
     if is_json:
         print_json({"batch_count": batch_count})
     else:
-        quantity = f"{batch_count} intact" if losses else f"all {batch_count} remaining"
+        quantity = (
+            f"{batch_count} intact"
+            if policy.losses or policy.skipped_steps
+            else f"all {batch_count} remaining"
+        )
         print(f"This job has accepted {quantity} batches of job {job.manifest.job_id}.")
