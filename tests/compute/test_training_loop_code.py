@@ -1,20 +1,20 @@
 """Code of the optimizer, the loss or `get_inputs` that is inactive on the example batch."""
 
-from msgspec import UNSET
-from livestage.protocol.config_files import save_config
-from tests.commands import run_command
 import argparse
 import copy
 import optparse
 
 import pytest
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 from torch import nn
 
 from livestage.compute.manifest import build_manifest
+from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.testbed.cluster import LocalCluster
+from tests.commands import run_command
 from tests.compute.components import LENGTH, Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
