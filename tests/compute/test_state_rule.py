@@ -15,6 +15,7 @@ import pytest
 import torch
 from torch import nn
 
+from livestage.compute.check.job_check import profile_job
 from livestage.compute.model import map_gradient
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import WIDTH, Dense
@@ -166,6 +167,12 @@ def test_constant_object_is_accepted(tmp_path, kind):
     assert_equals_unsplit(
         start_pipeline(create_job(Model, 4, module_class="Holding", kind=kind)), BATCHES, tmp_path
     )
+
+
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_constant_non_persistent_buffer_is_accepted(tmp_path, shard_count):
+    profile = profile_job(create_job(WeightedSplit, 4, shard_count, module_class="SeededConstant"))
+    assert_equals_unsplit(LocalPipeline(profile.manifest.config), BATCHES[:2], tmp_path)
 
 
 class LoggingLayer(Dense):

@@ -38,14 +38,14 @@ class BufferWrites:
                     yield copy, name, buffer
 
     def _describe_user_buffers(self) -> dict[tuple[str, bool], object]:
-        """The identity and the version counter show a write that the example batch leaves without effect."""
-        return {
-            (f"{copy.path}.{name}", name not in copy.target._non_persistent_buffers_set): (
-                (hash_tensor(buffer), id(buffer), buffer._version)
-            )
-            for copy, name, buffer in self._iterate_buffers(self._user_copies)
-            if name not in _RUNNING_STATISTICS or not isinstance(copy.target, _NormBase)
-        }
+        """A persistent one's identity and version show a write that has no effect on the example batch."""
+        descriptions: dict[tuple[str, bool], object] = {}
+        for copy, name, buffer in self._iterate_buffers(self._user_copies):
+            if name not in _RUNNING_STATISTICS or not isinstance(copy.target, _NormBase):
+                is_persistent = name not in copy.target._non_persistent_buffers_set
+                version = (id(buffer), buffer._version) if is_persistent else None
+                descriptions[f"{copy.path}.{name}", is_persistent] = hash_tensor(buffer), version
+        return descriptions
 
     def _hash_stored_buffers(self) -> dict[str, object]:
         buffers = self._iterate_buffers(self._stored_copies)
