@@ -116,8 +116,9 @@ class ScratchModel(Model):
 @pytest.mark.parametrize("name", WRITTEN_NAMES)
 def test_rare_write_halts_with_its_line_and_leaves_no_trace(name):
     pipeline = start_pipeline(create_job(Model, module_class="Writing", kind=name))
+    remedy = "default generator" if name == "generator" else "scratch_attributes"
     for _ in range(2):
-        with pytest.raises(InvalidInputError, match=f"rule 'state': (?=.*{name})(?=.*{LINE}).*scratch_attr"):
+        with pytest.raises(InvalidInputError, match=f"rule 'state': (?=.*{name})(?=.*{LINE}).*{remedy}"):
             pipeline.run_step(BATCHES[1])
         for executor in pipeline.executors:
             executor.abort_step()
