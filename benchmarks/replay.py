@@ -28,10 +28,13 @@ import time
 from collections import Counter
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from livestage.compute.manifest import build_manifest
 from livestage.compute.numerics import activate_profile
 from livestage.forecasting.jobs import create_dense_job, iterate_batches
 from livestage.protocol.batches import decode_batch
+from livestage.protocol.job import COMPUTE_VERSION
 from livestage.replay import replay_states
 from livestage.storage.memory import retain_freed_memory
 from tests.compute.pipeline import LocalPipeline
@@ -62,7 +65,8 @@ def record_log(arguments, directory):
 def serve_loop(arguments, stage_count, connection):
     """Run as many steps as `connection` requests, and reply with the executors' time per stage."""
     retain_freed_memory()
-    pipeline, durations_s = LocalPipeline(create_job(arguments, stage_count)), Counter()
+    job = replace(create_job(arguments, stage_count), compute_version=COMPUTE_VERSION)
+    pipeline, durations_s = LocalPipeline(job), Counter()
 
     def run_timed(method, *values):
         start_time = time.perf_counter()

@@ -24,6 +24,7 @@ from benchmarks.learning.tasks import load_text_batches, load_traffic_batches
 from livestage.compute.model import load_model
 from livestage.compute.numerics import activate_profile
 from livestage.forecasting.jobs import create_dense_job
+from livestage.protocol.job import COMPUTE_VERSION
 from tests.compute.pipeline import LocalPipeline
 
 MAX_LOSS_INCREASE = 0.01
@@ -68,7 +69,7 @@ def create_job(run):
 def train_model(run, arguments):
     activate_profile(1)
     job = create_job(run)
-    model, pipeline = load_model(job), LocalPipeline(job)
+    model, pipeline = load_model(job), LocalPipeline(replace(job, compute_version=COMPUTE_VERSION))
     selection = (model.options, run.seed, run.step_count)
     if run.task == "text":
         training, validation = load_text_batches(*selection)

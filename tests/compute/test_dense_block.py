@@ -10,6 +10,7 @@ from safetensors.torch import load
 from livestage.compute import executor
 from livestage.compute.numerics import _native, activate_profile
 from livestage.forecasting.jobs import create_forecaster_job, iterate_batches
+from livestage.protocol.job import COMPUTE_VERSION
 from tests.compute.pipeline import LocalPipeline
 
 OPTIONS = {"width": 70, "attention_width": 48, "hidden_width": 150, "patch_count": 7, "batch_rows": 5}
@@ -19,7 +20,8 @@ LARGE_OPTIONS = {"width": 272, "attention_width": 352, "hidden_width": 1088, "pa
 def create_pipeline(options):
     """The middle stage runs without autograd."""
     job = create_forecaster_job(3, 2, 0, microbatch_count=2, **OPTIONS | options)
-    return LocalPipeline(replace(job, matmul_precision="int8")), map(load, iterate_batches(job, None, 0))
+    job = replace(job, matmul_precision="int8", compute_version=COMPUTE_VERSION)
+    return LocalPipeline(job), map(load, iterate_batches(job, None, 0))
 
 
 def compute_gradients(options):

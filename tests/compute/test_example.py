@@ -40,8 +40,9 @@ def test_example_learns_and_its_export_loads_with_plain_pytorch(tmp_path, monkey
     monkeypatch.syspath_prepend(PACKAGE)
     monkeypatch.chdir(tmp_path)
     job = load_config(PACKAGE / "job.toml", JobConfig)
-    schema = profile_job(job).manifest.batch_schema
-    model, pipeline = load_model(job), LocalPipeline(job)
+    manifest = profile_job(job).manifest
+    assert manifest.microbatch_count == job.microbatch_count
+    schema, model, pipeline = manifest.batch_schema, load_model(job), LocalPipeline(manifest.config)
     for seed in range(60):
         batch = model.build_batch(create_rows(seed, 50))
         assert validate_batch(encode_batch(batch), schema) == 50
