@@ -44,9 +44,6 @@ class NoamWrapper:
             group["lr"] = self.factor * min(self.step_count**-0.5, self.step_count * 5**-1.5)
         self.optimizer.step()
 
-    def zero_grad(self):
-        self.optimizer.zero_grad()
-
 
 def create_groups(parameters, scale):
     return [{"params": parameters[::2], "lr_scale": scale}, {"params": parameters[1::2], "lr_scale": 1.0}]

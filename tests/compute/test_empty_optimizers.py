@@ -46,9 +46,6 @@ class OptimizerWrapper:
     def step(self):
         self.inner.step()
 
-    def zero_grad(self):
-        self.inner.zero_grad()
-
 
 class WrappedAdamModel(GroupedModel):
     def create_optimizer(self, module):

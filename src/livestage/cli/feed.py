@@ -21,7 +21,7 @@ from livestage.feed.file_names import COMPRESSION_SUFFIX
 from livestage.feed.notices import Notices, print_notice
 from livestage.protocol.api import PRODUCER_PATTERN
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.revisions import get_batch_revision, get_revision_number
+from livestage.protocol.revisions import get_revision_number
 
 if TYPE_CHECKING:
     from livestage.client.client import Client
@@ -134,6 +134,13 @@ def list_read_logs(
     sequences = dict(zip(predecessor_ids, client.get_predecessor_sequences(producer), strict=False))
     predecessor_logs = {paths[item]: sequences.get(item) for item in predecessor_ids if item in paths}
     return {state_directory / job_id / name: None, **predecessor_logs}
+
+
+def get_batch_revision(manifest: "JobManifest") -> int:
+    """Return a revision that builds the batches of `manifest`. The revision of an upgrade changes none."""
+    legacy, revision = manifest.legacy_revision, manifest.revision or 0
+    is_upgrade = legacy is not msgspec.UNSET and not legacy.options_patch and revision == legacy.number + 1
+    return revision - 1 if is_upgrade else revision
 
 
 def update_steps_marker(client: "Client", path: Path, revision: int, progress: "FeedProgress") -> bool:

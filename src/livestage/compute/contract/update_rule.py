@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Iterator
 
 import torch
+from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils._pytree import tree_leaves
 
 from livestage.compute.contract.errors import ContractError
@@ -15,6 +16,8 @@ from livestage.compute.state.optimizer import StageOptimizer
 class UpdateRule:
     def __init__(self, optimizer: StageOptimizer, states: ParameterStates) -> None:
         self._optimizer, self._states = optimizer, states
+        self._stepped: list[torch.optim.Optimizer] = []
+        """The optimizers that the last step of a wrapper has run."""
 
     @contextlib.contextmanager
     def observe_user_code(self) -> Iterator[None]:
@@ -38,7 +41,11 @@ class UpdateRule:
             optimizer.step_with_scaled_update(learning_rate_scale)
             self._count_other_steps()
         elif learning_rate_scale == 1:
-            with self.observe_user_code():
+            self._stepped = stepped = []
+            with (
+                self.observe_user_code(),
+                register_optimizer_step_post_hook(lambda item, *_: stepped.append(item)),
+            ):
                 optimizer.step_with_scaled_update(1.0)
         else:
             raise ContractError(
@@ -65,10 +72,15 @@ class UpdateRule:
             if any(torch.is_tensor(item) and item.is_meta for item in values):
                 raise ContractError("update", f"the state of {name!r} depends on another stage; {REMEDY}")
 
+    def _clear_used_gradients(self) -> None:
+        """A wrapper without `zero_grad` leaves that to the optimizers that it runs."""
+        for optimizer in self._stepped:
+            optimizer.zero_grad()
+
     def _check_gradients_cleared(self) -> None:
         """No gradient is part of the state, so `zero_grad` must not keep one for the next step."""
         optimizer = self._optimizer
-        zero_grad = getattr(optimizer.optimizer, "zero_grad", lambda: None)
+        zero_grad = getattr(optimizer.optimizer, "zero_grad", self._clear_used_gradients)
         if getattr(zero_grad, "__func__", None) is torch.optim.Optimizer.zero_grad:
             return
         with self.observe_user_code():
