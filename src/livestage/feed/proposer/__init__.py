@@ -1,0 +1,1 @@
+"""Completes a schema from a sample of the source."""

@@ -1,0 +1,55 @@
+"""The typed rows that a source yields."""
+
+import csv
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+
+@dataclass(frozen=True)
+class Rows:
+    source_name: str
+    line_numbers: NDArray[np.int64]
+    table: pa.Table
+    """The columns of the file, in its order, without the ignored ones and the parts of `times`.
+
+    Numbers are float64 with NaN for a missing value, text and ids are trimmed strings, and the role `time`
+    is a timestamp in microseconds. Only the latter has nulls.
+    """
+    times: NDArray[np.float64] | None = None
+    """If the layout has `time_columns`: Unix times in seconds, or indices. All are finite."""
+    is_time_table: bool = False
+    """`table` has only the indices that `times` belong to."""
+    units: dict[str, NDArray[np.object_]] = field(default_factory=dict)
+    """For the columns of values in which a cell states a unit: the base unit of each cell, or ``."""
+
+    def __len__(self) -> int:
+        return len(self.line_numbers)
+
+    def __getitem__(self, indices: slice) -> "Rows":
+        return replace(
+            self,
+            line_numbers=self.line_numbers[indices],
+            table=self.table[indices],
+            times=None if self.times is None else self.times[indices],
+            units={name: units[indices] for name, units in self.units.items()},
+        )
+
+
+class RejectedRow(NamedTuple):
+    """A row that `on_invalid = "skip"` has omitted."""
+
+    source_name: str
+    line_number: int
+    cause: str
+    text: str
+
+
+def append_rejected_rows(path: Path, rows: Iterable[RejectedRow]) -> None:
+    with path.open("a", encoding="utf-8", newline="") as file:
+        csv.writer(file).writerows(rows if file.tell() else [RejectedRow._fields, *rows])

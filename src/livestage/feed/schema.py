@@ -1,0 +1,186 @@
+"""The schema of a source: how its text becomes typed columns. It is inferred once, stored, and then enforced.
+
+This module does not import pyarrow.
+"""
+
+import codecs
+import enum
+import re
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct, structs
+
+from livestage.feed.csv_reader.zones import find_zone
+from livestage.protocol.errors import InvalidInputError
+
+
+class SchemaError(InvalidInputError):
+    """The input does not fit the schema, or has two readings. Each of `settings` is a TOML line to add."""
+
+    def __init__(self, cause: str, *settings: str) -> None:
+        remedy = " or ".join(f"`{setting}`" for setting in settings)
+        super().__init__(f"{cause}. Add {remedy} to the --schema file" if settings else cause)
+        self.cause = cause
+        self.settings = settings
+
+
+class SampleTooSmallError(SchemaError):
+    """More rows can decide the key. With `--follow`, the feed waits for them."""
+
+
+class UnknownHeaderError(SchemaError):
+    """No layout has the file's header. `propose_schema` can add one to the stored schema."""
+
+
+class Role(enum.StrEnum):
+    IGNORE = enum.auto()
+
+    # For a model that takes rows:
+    NUMBER = enum.auto()
+    TEXT = enum.auto()
+    TIME = enum.auto()
+
+    # For the forecaster:
+    ID = enum.auto()
+    GAUGE = enum.auto()
+    RISING_GAUGE = enum.auto()
+    COUNTER = enum.auto()
+    COUNTER32 = enum.auto()
+
+
+VALUE_ROLES = frozenset({Role.GAUGE, Role.RISING_GAUGE, Role.COUNTER, Role.COUNTER32})
+DateOrder = Literal["dmy", "mdy", "ymd"]
+
+
+class Notation(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The keys in which the files of one source may differ."""
+
+    delimiter: Annotated[str, Meta(pattern=r"^[\t -!#-~]$")] | None = None
+    header_line: Annotated[int, Meta(ge=1)] | None = None
+    """Unset, the header is the first line with the names of a layout."""
+    skip_rows: Annotated[int, Meta(ge=0)] | None = None
+    """The rows directly below the header that are no data, such as units."""
+    decimal: Literal[".", ","] | None = None
+    """Unset, a number is valid if it has only one reading."""
+    time_columns: tuple[str, ...] | None = None
+    """A date or a number, then a clock time or an hour and a minute. Only the forecaster has them."""
+    time_formats: tuple[str, ...] | None = None
+    zone: str | None = None
+    """Of the times that state none."""
+    zone_column: str | None = None
+    time_index: str | None = None
+    """Marks a time table, and names the column whose values the other files have as their time."""
+
+    def __post_init__(self) -> None:
+        _check_zone("zone", self.zone)
+
+
+class Layout(Notation, frozen=True, kw_only=True, omit_defaults=True):
+    """The notation of the files that have one header."""
+
+    header: tuple[str, ...]
+    """The normalized names, in the order of the file."""
+
+
+class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
+    """A key of `Notation` that is set here applies to all layouts. Names of columns are normalized."""
+
+    encoding: str = "utf-8"
+    """Of files without a byte-order mark."""
+    date_order: DateOrder | None = None
+    """Restricts the `time_formats` that are proposed."""
+    ambiguous_zone: str | None = None
+    """The zone that an abbreviation such as BST stands for."""
+    missing: tuple[str, ...] = ()
+    """Further cells that are a missing value."""
+    skip_lines: tuple[str, ...] = ()
+    """Regular expressions. A line that contains a match is no row."""
+    on_invalid: Literal["stop", "skip"] = "stop"
+    identity: Literal["content", "path"] = "content"
+
+    id_columns: tuple[str, ...] | None = None
+    """If it is set, no other column is proposed as an id."""
+    value_columns: tuple[str, ...] | None = None
+    """If it is set, no other column is proposed as values."""
+    counter_columns: tuple[str, ...] | None = None
+    """If it is set, no other column or metric is proposed as a counter."""
+    file_id: bool | None = None
+    """Whether the file's name is a part of the series' id."""
+    interval: Annotated[float, Meta(gt=0)] | None = None
+    max_rate: Annotated[float, Meta(gt=0)] | None = None
+    duplicates: Literal["limit", "mean"] = "limit"
+
+    columns: dict[str, Role] = {}
+    """All columns, except those that a layout names as a part of the time."""
+    metrics: dict[str, Role] = {}
+    """The role of each series that has this cell in its id."""
+    units: dict[str, str] = {}
+    """By column, the base unit that its cells may state."""
+    layouts: tuple[Layout, ...] = ()
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        _check_zone("ambiguous_zone", self.ambiguous_zone)
+        try:
+            "".encode(codecs.lookup(self.encoding).name)
+        except LookupError as error:
+            raise InvalidInputError(f"encoding is {self.encoding!r}, expected a text encoding") from error
+
+    def resolve_layout(self, layout: Layout) -> Layout:
+        """Return `layout` with the keys that are set for all layouts."""
+        values = {key: getattr(self, key) for key in Notation.__struct_fields__}
+        return structs.replace(layout, **{key: value for key, value in values.items() if value is not None})
+
+    def has_dates(self) -> bool:
+        """Whether the times of the series are Unix times, directly or by a time table, and no index."""
+        formats = [self.resolve_layout(layout).time_formats for layout in self.layouts]
+        return any(item not in (None, ("index",)) for item in formats)
+
+
+def normalize_name(name: str) -> str:
+    """Return a column name in snake case: `Square ID` and `square_id` are the same column."""
+    return re.sub(r"[\W_]+", "_", name.casefold()).strip("_")
+
+
+def format_setting(key: str, value: object) -> str:
+    """Return the TOML line that sets `key`, which may be dotted, as in `columns.load`."""
+    parts = (part if re.fullmatch(r"[\w-]+", part, re.ASCII) else _encode(part) for part in key.split(".", 1))
+    return f"{'.'.join(parts)} = {_encode(value)}"
+
+
+def encode_schema(schema: Schema) -> str:
+    """Return TOML with dotted keys, so that a line of `format_setting` can be added at its start."""
+    document = msgspec.to_builtins(schema)
+    layouts, lines = document.pop("layouts", ()), []
+    for key, value in document.items():
+        items = {f"{key}.{name}": value[name] for name in value} if isinstance(value, dict) else {key: value}
+        lines += [format_setting(*item) for item in items.items()]
+    for layout in layouts:
+        lines += ["", "[[layouts]]", *(format_setting(*item) for item in layout.items())]
+    return "\n".join(lines) + "\n"
+
+
+def decode_schema(text: str | bytes, source_name: str = "the schema") -> Schema:
+    try:
+        return msgspec.toml.decode(text, type=Schema)
+    except (msgspec.DecodeError, UnicodeError, InvalidInputError) as error:
+        raise InvalidInputError(f"{source_name}: {error}") from error
+
+
+def load_schema(path: Path) -> Schema:
+    try:
+        return decode_schema(path.read_text("utf-8-sig"), str(path))
+    except (OSError, UnicodeError) as error:
+        raise InvalidInputError(f"cannot read the schema {path}: {error}") from error
+
+
+def _encode(value: object) -> str:
+    """The JSON of a string, a number, a boolean or a list of them is also TOML."""
+    return msgspec.json.format(msgspec.json.encode(value).decode(), indent=0)
+
+
+def _check_zone(key: str, zone: str | None) -> None:
+    if zone is not None and find_zone(zone) is None:
+        raise InvalidInputError(f"{key} is {zone!r}, expected a zone such as UTC+01:00 or Europe/Paris")
