@@ -1,0 +1,96 @@
+"""The interface between the feed and its input.
+
+A source consists of partitions, each a sequence of rows that only grows at its end: a file, or a partition of
+a Kafka topic. The source names a position after each row. The feed stores the positions, and passes them back
+to continue. So a source keeps no state that exactly-once submission depends on.
+"""
+
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from livestage.feed.rows import Rows
+from livestage.feed.schema import Schema
+from livestage.protocol.errors import InvalidInputError
+
+_DEFAULT_REMEDY = (
+    "Restore the data and the options. Another --producer starts at the beginning of its source, so give it "
+    "only rows that were not fed"
+)
+
+
+class SourceChangedError(InvalidInputError):
+    def __init__(self, change: str, remedy: str = _DEFAULT_REMEDY) -> None:
+        super().__init__(
+            f"{change}, so the feed cannot continue without repeating or skipping rows. {remedy}"
+        )
+
+
+class Position(NamedTuple):
+    """A point between two rows of a partition."""
+
+    offset: int = 0
+    """It rises with each row. In a file, it is the number of rows before the point."""
+    digest: int = 0
+    """Lets the source verify the rows before the point. It has 64 bits, and is 0 if rows never change."""
+    name: str = ""
+    """The `Rows.source_name` under which the partition was last read."""
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """Consecutive rows of one partition. Without rows, it declares that a new partition begins at `start`."""
+
+    partition: str
+    """Short, since it is part of the cursor."""
+    start: Position
+    rows: Rows
+    offsets: NDArray[np.int64]
+    digests: NDArray[np.uint64]
+    """With `offsets`, the position after each row."""
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    def get_position(self, row_count: int | None = None) -> Position:
+        """Return the position after the first `row_count` rows, by default after all."""
+        if (index := (len(self) if row_count is None else row_count) - 1) < 0:
+            return self.start
+        return Position(int(self.offsets[index]), int(self.digests[index]), self.rows.source_name)
+
+    def slice_rows(self, start: int, stop: int | None = None) -> "Chunk":
+        indices = slice(start, stop)
+        position = self.get_position(min(start, len(self)))
+        return Chunk(self.partition, position, self.rows[indices], self.offsets[indices], self.digests[indices])
+
+
+class Source(Protocol):
+    name: str
+    """For messages."""
+    schema: Schema
+    """Of all chunks so far. The source may add keys to it while it reads, and changes none."""
+
+    def list_partitions(self, positions: Mapping[str, Position]) -> Collection[str]:
+        """Return the partitions that the source can read again after `positions`.
+
+        The feed calls it once, at its start. From the others, it submits its stored copy of unsubmitted rows.
+        """
+
+    def read_chunks(self, positions: Mapping[str, Position]) -> Iterator[Chunk | None]:
+        """Yield the rows after `positions`, and all rows of a partition that has none.
+
+        `positions` is ordered from the least to the most recently advanced. The feed advances it to the end of
+        each chunk before it takes the next. `None` means that there are no further rows for now.
+        """
+
+
+def iterate_all_rows(source: Source) -> Iterator[Rows]:
+    """Read `source` from its start. Its `schema` is complete only afterwards."""
+    positions: dict[str, Position] = {}
+    for chunk in source.read_chunks(positions):
+        if chunk is not None:
+            positions[chunk.partition] = chunk.get_position()
+            yield chunk.rows
