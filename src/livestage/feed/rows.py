@@ -27,6 +27,8 @@ class Rows:
     """`table` has only the indices that `times` belong to."""
     units: dict[str, NDArray[np.object_]] = field(default_factory=dict)
     """For the columns of values in which a cell states a unit: the base unit of each cell, or ``."""
+    stem: str = ""
+    """The name that the file shares with its rotated and compressed parts. The source sets it."""
 
     def __len__(self) -> int:
         return len(self.line_numbers)

@@ -44,13 +44,15 @@ class Role(enum.StrEnum):
 
     # For the forecaster:
     ID = enum.auto()
+    VALUE = enum.auto()
+    """Each metric of the column gets one of the following roles once it has enough observations."""
     GAUGE = enum.auto()
     RISING_GAUGE = enum.auto()
     COUNTER = enum.auto()
     COUNTER32 = enum.auto()
 
 
-VALUE_ROLES = frozenset({Role.GAUGE, Role.RISING_GAUGE, Role.COUNTER, Role.COUNTER32})
+VALUE_ROLES = frozenset({Role.VALUE, Role.GAUGE, Role.RISING_GAUGE, Role.COUNTER, Role.COUNTER32})
 DateOrder = Literal["dmy", "mdy", "ymd"]
 
 
