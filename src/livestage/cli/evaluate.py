@@ -5,11 +5,11 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
+from livestage.cli.csv_options import DEFAULT_SCHEMA, add_csv_options
 from livestage.cli.options import JsonOption, WindowJobOption
 from livestage.cli.output import print_json
-from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.notices import Notices
+from livestage.feed.schema import Schema
 
 MAX_LISTED_SERIES = 40
 
@@ -29,7 +29,7 @@ def evaluate_snapshot(
     ] = 0.8,
     seed: Annotated[int, typer.Option(min=0, help="Seed of the synthetic traffic.")] = 0,
     job: WindowJobOption = None,
-    csv_options: CsvOptions = DEFAULT_CSV_OPTIONS,
+    stated_schema: Schema = DEFAULT_SCHEMA,
     is_json: JsonOption = False,
 ) -> None:
     """Compare a snapshot's mean absolute error with that of the naive forecasts.
@@ -42,7 +42,7 @@ def evaluate_snapshot(
     from livestage.forecasting.synthetic import generate_traffic
 
     forecaster = load_forecaster(snapshot, job)
-    all_series = generate_traffic(seed) if data is None else load_series(data, csv_options)
+    all_series = generate_traffic(seed) if data is None else load_series(data, stated_schema)
     evaluation = evaluate_forecaster(forecaster, all_series, train_fraction)
     if is_json:
         print_json(evaluation)

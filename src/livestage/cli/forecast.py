@@ -8,9 +8,9 @@ from typing import Annotated
 
 import typer
 
-from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, add_csv_options
+from livestage.cli.csv_options import DEFAULT_SCHEMA, add_csv_options
 from livestage.cli.options import WindowJobOption
-from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.schema import Schema
 from livestage.protocol.errors import InvalidInputError
 
 app = typer.Typer()
@@ -25,7 +25,7 @@ def write_forecast(
         Path | None, typer.Option("--output", "-o", help="The file to write. Default: standard output.")
     ] = None,
     job: WindowJobOption = None,
-    csv_options: CsvOptions = DEFAULT_CSV_OPTIONS,
+    stated_schema: Schema = DEFAULT_SCHEMA,
 ) -> None:
     """Write the values that follow each series, as CSV with the columns series, time and value."""
     from livestage.forecasting.dataset import load_series
@@ -34,7 +34,7 @@ def write_forecast(
 
     if output is not None and output.exists() and data.exists() and output.samefile(data):
         raise InvalidInputError(f"--output is {str(output)!r}, which would overwrite --data")
-    rows = iterate_forecasts(load_forecaster(snapshot, job), load_series(data, csv_options))
+    rows = iterate_forecasts(load_forecaster(snapshot, job), load_series(data, stated_schema))
     text = io.StringIO()
     csv.writer(text, lineterminator="\n").writerows([ForecastRow._fields, *rows])
     if output is None:

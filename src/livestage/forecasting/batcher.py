@@ -1,25 +1,23 @@
 """The forecaster's mapping from the feed's rows to batches."""
 
-import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from typing import Self
 
 import msgspec
+import numpy as np
+from msgspec import Struct, structs
 
-from livestage.feed.batchers import BatchBuilder, Batcher, RowBatcher
-from livestage.feed.csv_reader.cells import Column
-from livestage.feed.csv_reader.options import CsvOptions
-from livestage.feed.csv_reader.records import Header
-from livestage.feed.csv_reader.rows import Rows
+from livestage.feed.batcher import BatchBuilder, Batcher, SeriesBatcher, SeriesCursor
 from livestage.feed.notices import Notices
-from livestage.feed.sources import Source
-from livestage.forecasting.dataset import SeriesDataset, StoredSeries
+from livestage.feed.rows import Rows
+from livestage.feed.schema import VALUE_ROLES, Role, Schema
+from livestage.feed.source import Source
+from livestage.forecasting.dataset import SeriesDataset, read_series
 from livestage.forecasting.options import FORECASTER_MODEL, get_forecaster_options
-from livestage.forecasting.series import Series
-from livestage.forecasting.series_columns import Role
-from livestage.forecasting.series_columns_v1 import list_v1_layouts
-from livestage.forecasting.series_store import StoredObservations
+from livestage.forecasting.series import FloatArray, Series
+from livestage.forecasting.series_keys import FILE_KIND, SeriesKey, get_id_kind
+from livestage.forecasting.series_store import Observations, create_points
 from livestage.forecasting.windows import AnyWindowOptions, sample_batch, select_training_series
 from livestage.protocol.api import MAX_INTEGER
 from livestage.protocol.batches import encode_batch
@@ -29,80 +27,67 @@ from livestage.protocol.job import JobConfig
 DEFAULT_VALIDATION_BATCH_COUNT = 16
 MAX_RETAINED_OBSERVATIONS = 16_384
 """Per series of a streaming feed. Windows are drawn from these."""
+STATE_VERSION = 1
+
+_KEYS_WITHOUT_EFFECT_ON_STATE = (
+    *("id_columns", "value_columns", "counter_columns", "metrics", "interval", "max_rate", "duplicates"),
+    *("on_invalid", "missing", "skip_lines", "units"),
+)
+"""They set roles, apply when a series is drawn, or admit cells that were refused."""
 
 
-class WindowBatcher(Batcher):
-    """Each batch is drawn from the series as they are after its last row.
+class RowCounts(Struct):
+    """The rows of a stream that have added an observation. A state that was lost has missed some.
 
-    The other rows of the same read help to decide the roles, so that an ambiguous column is refused before
-    its rows are submitted, and a gauge that rises in its first rows is not taken for a counter.
+    Both `stored_count` and `proven_count` are lower bounds of the true number, so no row is counted twice.
     """
 
-    min_rebuild_version = 5
-    requires_times = True
+    version: int = STATE_VERSION
+    stored_count: int = 0
+    """Those that were added to this state."""
+    proven_count: int = 0
+    """Those of the last cursor that was ahead of this state, and the added ones after `proven_time`."""
+    proven_time: float | None = None
+    latest_time: float | None = None
+    skipped_count: int = 0
+    """The first rows, which made no batch, since no series was long enough."""
+
+    def get_total(self) -> int:
+        return max(self.stored_count, self.proven_count)
+
+    def mark_later(self, times: FloatArray) -> np.ndarray:
+        return times > (-np.inf if self.proven_time is None else self.proven_time)
+
+    def add_rows(self, times: FloatArray) -> None:
+        if len(times):
+            self.stored_count += len(times)
+            self.proven_count += int(np.count_nonzero(self.mark_later(times)))
+            self.advance_time(float(times.max()))
+
+    def advance_time(self, time: float | None) -> None:
+        if time is not None and (self.latest_time is None or time > self.latest_time):
+            self.latest_time = time
+
+
+class WindowBatcher(SeriesBatcher):
+    """Each batch is drawn from the series as they are after its last row."""
 
     def __init__(
-        self,
-        model_options: AnyWindowOptions,
-        options: CsvOptions,
-        rows_per_batch: int | None,
-        seed: int,
-        notices: Notices,
+        self, model_options: AnyWindowOptions, rows_per_batch: int | None, seed: int, notices: Notices
     ) -> None:
-        super().__init__(options, rows_per_batch or model_options.batch_rows, notices)
+        super().__init__(rows_per_batch or model_options.batch_rows, notices)
+        self.dataset = SeriesDataset(Schema(), notices, MAX_RETAINED_OBSERVATIONS)
         self._model_options = model_options
         self._seed = seed
-        self._dataset = SeriesDataset(options, notices, MAX_RETAINED_OBSERVATIONS)
-        self._was_trainable = False
-        """In an earlier run. After `discard_shifted_rows`, a feed may have to wait for a trainable series."""
+        self._counts = RowCounts()
+        self._batched_count = 0
+        """The rows up to the end of the last batch."""
 
     def copy_model(self, other: Self) -> None:
         self._model_options = other._model_options
 
-    def inspect_rows(self, rows: Rows, is_replay: bool = False) -> None:
-        preview = self._dataset.inspect_rows([rows])
-        if not is_replay:
-            preview.check_time_notations()
-            self._dataset.check_date_numbers(preview, rows.source_name)
-            self._dataset.check_tags(rows, self._dataset.store)
-
-    def discard_shifted_rows(self, headers: Iterable[Header], source: Source) -> None:
-        self._was_trainable |= bool(self._dataset.store.trainable_keys)
-        self._dataset.discard_shifted_series(headers, source)
-
-    def restore_batch(self, parts: Sequence[Rows]) -> None:
-        self._dataset.decide_attributes(parts)
-        super().restore_batch(parts)
-
-    def add_rows(self, rows: Rows) -> tuple[int, bool]:
-        if rows.list_names(Role.TIME_INDEX):
-            return len(rows), False
-        row_count, is_complete = super().add_rows(rows)
-        return row_count, is_complete and bool(self._dataset.store.trainable_keys)
-
-    def add_file_ids(self, file_names: Iterable[str]) -> bool:
-        self._was_trainable = False
-        return self._dataset.add_file_ids(file_names)
-
-    def check_usable(self, source_name: str) -> None:
-        if not self._was_trainable:
-            self._dataset.store.check_trainable(source_name)
-        super().check_usable(source_name)
-
-    def report_unused_data(self) -> None:
-        self._dataset.store.report_unused_data()
-
-    def select_columns(self, source_name: str, header: Header) -> list[Column]:
-        return self._dataset.select_columns(source_name, header)
-
-    def select_v1_layouts(self, header: Header) -> list[list[Column]]:
-        return list_v1_layouts(header, self.options)
-
-    def build_batch(self) -> bytes:
-        return self._draw_batch(self._get_series, len(self._dataset.store.trainable_keys), self.row_count)
-
-    def iterate_fixed_batches(self, source: Source, train_fraction: float) -> Iterator[BatchBuilder]:
-        all_series = self._load_series(source)
+    def load_fixed_batches(self, source: Source, train_fraction: float) -> Callable[[int], bytes]:
+        all_series = read_series(source, self.notices)
         options, selected = self._model_options, self._select_series(all_series, train_fraction)
 
         def build_batch(sequence: int) -> bytes:
@@ -111,19 +96,128 @@ class WindowBatcher(Batcher):
                 options, selected = self._model_options, self._select_series(all_series, train_fraction)
             return self._draw_batch(selected.__getitem__, len(selected), sequence)
 
-        for sequence in itertools.count(1):
-            yield partial(build_batch, sequence)
+        return build_batch
 
     def build_validation_batches(
         self, source: Source, train_fraction: float, max_count: int | None
     ) -> list[bytes]:
-        series = self._select_series(self._load_series(source), 1.0)
+        series = self._select_series(read_series(source, self.notices), 1.0)
         # A feed's draws count up from 1, and must not select the same windows.
         draws = range(MAX_INTEGER - (max_count or DEFAULT_VALIDATION_BATCH_COUNT), MAX_INTEGER)
         return [self._draw_batch(series.__getitem__, len(series), draw, train_fraction) for draw in draws]
 
-    def _load_series(self, source: Source) -> list[Series]:
-        return SeriesDataset(self.options, self.notices).load_series(source)
+    def resume_stream(self, cursor: SeriesCursor, state: Iterable[bytes], schema: Schema) -> None:
+        self.dataset, self._counts = (
+            SeriesDataset(schema, self.notices, MAX_RETAINED_OBSERVATIONS),
+            RowCounts(),
+        )
+        parts = iter(state)
+        if (first_part := next(parts, None)) is not None:
+            self._counts = msgspec.msgpack.decode(first_part, type=RowCounts)
+            if self._counts.version != STATE_VERSION:
+                raise InvalidInputError(
+                    f"the stored series have version {self._counts.version}, expected {STATE_VERSION}"
+                )
+            self.dataset.restore_parts(parts)
+        if cursor.row_count > self._counts.get_total():
+            self._counts.proven_count, self._counts.proven_time = cursor
+            self._counts.advance_time(cursor.latest_time)
+        self._batched_count = max(cursor.row_count, self._counts.skipped_count)
+
+    def import_observations(
+        self,
+        key: Sequence[str],
+        id_columns: Sequence[str],
+        times: FloatArray,
+        values: FloatArray,
+        schema: Schema,
+    ) -> None:
+        """Add observations without counting rows. `key` is a file's stem if that is an id, ids and a column."""
+        *cells, column = key
+        kinds = list(map(get_id_kind, id_columns))
+        if len(cells) > len(kinds) and cells[0] == ",".join(kinds):
+            del cells[0]
+        encoded_key = SeriesKey(
+            tuple(cells), column, (*[FILE_KIND] * (len(cells) - len(kinds)), *kinds)
+        ).encode()
+        self.dataset.schema = schema
+        indices = np.repeat(self.dataset.index.add_keys([encoded_key]), len(times))
+        self.dataset.add_observations(
+            Observations(indices, create_points(times, values), np.zeros(len(times), np.uint32))
+        )
+        self._counts.advance_time(float(times.max()) if len(times) else None)
+
+    def add_rows(self, rows: Rows | None, schema: Schema) -> Iterator[tuple[BatchBuilder, SeriesCursor]]:
+        dataset, counts = self.dataset, self._counts
+        dataset.schema = schema
+        yield from self._iterate_due_batches()
+        if rows is None:
+            return
+        assert rows.times is not None
+        observations, row_indices = dataset.convert_rows(rows)
+        is_unknown, expired_count = ~dataset.store.mark_stored(observations), dataset.store.expired_count
+        observations, row_indices = observations.select(is_unknown), row_indices[is_unknown]
+        bounds = np.append(np.flatnonzero(np.diff(row_indices, prepend=-1)), len(row_indices))
+        later_counts = np.append(0, np.cumsum(counts.mark_later(rows.times[row_indices[bounds[:-1]]])))
+        start = 0
+        while start < len(bounds) - 1:
+            # Add the fewest rows that can complete a batch. No row evicts a later one of the same call.
+            due_count = self._batched_count + self.rows_per_batch
+            stop = min(
+                start + min(due_count - counts.stored_count, MAX_RETAINED_OBSERVATIONS),
+                int(later_counts.searchsorted(later_counts[start] + due_count - counts.proven_count)),
+                len(bounds) - 1,
+            )
+            part, start = slice(bounds[start], bounds[stop]), stop
+            is_new = dataset.add_observations(observations.select(part))
+            counts.add_rows(rows.times[np.unique(row_indices[part][is_new])])
+            yield from self._iterate_due_batches()
+        if expired_count := dataset.store.expired_count - expired_count:
+            self.notices.report_once(
+                f"{rows.source_name}: {expired_count} values from line {rows.line_numbers[0]} on are not used "
+                f"now, since their series have {MAX_RETAINED_OBSERVATIONS} later ones. --steps uses all rows"
+            )
+
+    def encode_state(self) -> Iterator[bytes]:
+        yield msgspec.msgpack.encode(self._counts)
+        yield from self.dataset.encode_parts()
+
+    def can_keep_state(self, earlier: Schema, schema: Schema) -> bool:
+        def describe_reading(item: Schema) -> Schema:
+            roles = {name: item.columns.get(name, Role.IGNORE) for name in earlier.columns}
+            # The series of a column that is now ignored are retained, and not drawn.
+            roles = {
+                name: Role.VALUE if role is not Role.ID and earlier.columns[name] in VALUE_ROLES else role
+                for name, role in roles.items()
+            }
+            layouts = item.layouts[: len(earlier.layouts)]
+            neutral = {key: getattr(earlier, key) for key in _KEYS_WITHOUT_EFFECT_ON_STATE}
+            return structs.replace(item, columns=roles, layouts=layouts, **neutral)
+
+        return describe_reading(earlier) == describe_reading(schema)
+
+    def get_waiting_row_count(self) -> int:
+        return self._counts.get_total() - self._batched_count
+
+    def check_usable(self, source_name: str) -> None:
+        if self._batched_count == self._counts.skipped_count:
+            self.dataset.check_trainable(source_name)
+            if (row_count := self._counts.get_total()) < self.rows_per_batch:
+                raise InvalidInputError(
+                    f"{source_name} has {row_count} data rows, and --rows-per-batch is {self.rows_per_batch}"
+                )
+
+    def report_unused_data(self) -> None:
+        self.dataset.report_unused_data()
+
+    def _iterate_due_batches(self) -> Iterator[tuple[BatchBuilder, SeriesCursor]]:
+        while self.get_waiting_row_count() >= self.rows_per_batch:
+            self._batched_count += self.rows_per_batch
+            if series_count := len(self.dataset.trainable_indices):
+                builder = partial(self._draw_batch, self._get_series, series_count, self._batched_count)
+                yield builder, SeriesCursor(self._batched_count, self._counts.latest_time)
+            else:
+                self._counts.skipped_count = self._batched_count
 
     def _select_series(self, all_series: list[Series], train_fraction: float) -> list[Series]:
         selected = select_training_series(all_series, self._model_options, train_fraction)
@@ -131,20 +225,8 @@ class WindowBatcher(Batcher):
         self.notices.report_names("series that are too short to train on", sorted(omitted_names))
         return selected
 
-    def _store_rows(self, rows: Rows) -> None:
-        self._dataset.add_rows(rows)
-
-    def _export_rows(self) -> StoredSeries:
-        return self._dataset.export_series()
-
-    def _import_rows(self, encoded: msgspec.Raw) -> None:
-        self._was_trainable = True
-        self._dataset.import_series(
-            msgspec.json.decode(encoded, type=StoredSeries | list[StoredObservations])
-        )
-
     def _get_series(self, index: int) -> Series:
-        series = self._dataset.get_series(self._dataset.store.trainable_keys[index])
+        series = self.dataset.get_series(self.dataset.trainable_indices[index])
         return series.apply_log_scale() if self._model_options.log_scale else series
 
     def _draw_batch(
@@ -155,23 +237,15 @@ class WindowBatcher(Batcher):
         )
 
 
-def create_batcher(
-    job: JobConfig, options: CsvOptions, rows_per_batch: int | None, seed: int, notices: Notices
-) -> Batcher:
+def create_batcher(job: JobConfig, rows_per_batch: int | None, seed: int, notices: Notices) -> Batcher:
     if job.model == FORECASTER_MODEL:
-        return WindowBatcher(get_forecaster_options(job), options, rows_per_batch, seed, notices)
+        return WindowBatcher(get_forecaster_options(job), rows_per_batch, seed, notices)
     # These import PyTorch, which the built-in forecaster's feed avoids.
     from livestage.compute.model import load_model
+    from livestage.feed.row_batcher import RowBatcher
     from livestage.forecasting.window_model import WindowModel
 
     model = load_model(job)
     if isinstance(model, WindowModel):
-        return WindowBatcher(model.get_window_options(), options, rows_per_batch, seed, notices)
-    roles = (options.time_column, options.id_columns, options.value_columns, options.counter_columns)
-    if any(roles) or options.merge_files:
-        raise InvalidInputError(
-            "--time-column, --id-column, --value-column, --counter-column and --merge-files apply to the "
-            f"built-in forecaster and a WindowModel, but the job's model is {job.model!r}, whose build_batch "
-            "selects columns"
-        )
-    return RowBatcher(model, options, rows_per_batch, notices)
+        return WindowBatcher(model.get_window_options(), rows_per_batch, seed, notices)
+    return RowBatcher(model, rows_per_batch, notices)

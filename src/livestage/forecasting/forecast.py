@@ -47,8 +47,7 @@ def _format_time(series: Series, step: int) -> str:
         return f"{time:.15g}"
     # Fractions of a second are jitter, unless the interval is that short.
     digit_count = 0 if axis.interval * axis.scale.unit_s >= 10 else 6
-    unit_s, origin_time, convert_time = axis.scale
-    unix_time = round(convert_time(time) if convert_time else origin_time + time * unit_s, digit_count)
+    unix_time = round(axis.scale.get_unix_time(time), digit_count)
     try:
         return (EPOCH + timedelta(seconds=unix_time)).isoformat().replace("+00:00", "Z")
     except OverflowError as error:

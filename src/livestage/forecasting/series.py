@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from livestage.feed.schema import Role
 from livestage.forecasting import counters
 from livestage.protocol.errors import InvalidInputError
 
@@ -18,8 +19,7 @@ MAX_REPEATED_POLL_INTERVAL_S = 23 * 3600
 """With a longer period, groups of rows are more likely the busy hours of each day than repeats of a poll."""
 MAX_SLOT = 2**53
 MIN_CONFLICT_COUNT = 8
-MIN_UNIX_TIME = 1e8
-"""A numeric time from here up is a Unix time, in seconds or in a power of 1,000 of them."""
+COUNTER_ROLES = (Role.COUNTER, Role.COUNTER32)
 
 FloatArray = NDArray[np.float64]
 IndexArray = NDArray[np.int64]
@@ -32,6 +32,9 @@ class TimeScale(NamedTuple):
     origin_time: float
     convert_time: Callable[[float], float] | None = None
     """Returns the exact Unix time if the unit varies, as a month does."""
+
+    def get_unix_time(self, time: float) -> float:
+        return self.convert_time(time) if self.convert_time else self.origin_time + time * self.unit_s
 
 
 class TimeAxis(NamedTuple):
@@ -53,8 +56,6 @@ class Series:
     interval_s: float | None
     """`None` if the source has only an index for time."""
     axis: TimeAxis = TimeAxis()  # noqa: RUF009
-    is_counter: bool = False
-    """The source is a cumulative counter, and `values` are its increases per interval."""
 
     @property
     def slot_count(self) -> int:
@@ -78,52 +79,47 @@ class Series:
         return replace(self, values=np.sign(self.values) * np.log1p(np.abs(self.values)))
 
 
-def build_series(
-    name: str, times: FloatArray, values: FloatArray, scale: TimeScale | None, is_counter: bool = False
-) -> Series:
-    """Lay observations, in any order, on a grid. Those of one slot are averaged."""
-    order = np.argsort(times, kind="stable")
-    times, values = times[order], values[order]
+class Grid(NamedTuple):
+    times: FloatArray
+    """Of the observations, sorted."""
+    offsets: FloatArray
+    """The slot of each."""
+    interval: float
+    scale: TimeScale | None
+
+
+def create_grid(name: str, times: FloatArray, scale: TimeScale | None, interval: float | None = None) -> Grid:
+    """`times` are sorted. `interval` is in their unit, and defaults to their typical one."""
     differences = np.diff(times)
-    check_repeated_times(name, differences, values)
-    if not differences.any():
-        return Series(name, np.zeros(1, np.int64), np.array([values.mean()]), None, TimeAxis(float(times[0])))
-    offsets, interval = _compute_offsets(times, differences, scale.unit_s if scale else None)
+    if interval:
+        offsets = _count_intervals(times, differences, interval)
+    elif differences.any():
+        offsets, interval = _compute_offsets(times, differences, scale.unit_s if scale else None)
+    else:
+        offsets, interval = np.zeros(len(times)), 1.0
     if offsets[-1] > MAX_SLOT:
         raise InvalidInputError(
             f"series {name}: times run from {times[0]} to {times[-1]} with an interval of {interval}, "
             f"which exceeds the limit of {MAX_SLOT} slots"
         )
+    return Grid(times, offsets, interval, scale)
+
+
+def build_series(name: str, grid: Grid, values: FloatArray, role: Role = Role.GAUGE) -> Series:
+    """Average a gauge's `values` in each slot, or replace a counter's by their increases per interval."""
+    times, offsets, interval, scale = grid
     starts = np.flatnonzero(np.diff(offsets, prepend=-1))
-    slots, slot_times = offsets[starts].astype(np.int64), times[starts]
-    trailing_slot_count = 0
-    if is_counter:
-        increases, durations = counters.compute_increases(slot_times, values[starts]), np.diff(slot_times)
-        if len(starts) < len(values):
-            increases = counters.add_wraps_within_slots(times, values, starts, increases)
-            is_repeated = counters.mark_repeated_slots(times, values, starts, interval)
-            increases[is_repeated[1:] | is_repeated[:-1]] = np.nan
-        if scale:
-            increases[
-                counters.mark_skipped_hours(durations * scale.unit_s, increases, interval * scale.unit_s)
-            ] = np.nan
-        increases *= interval / durations
-        # After missed polls, the increase is the mean over the gap.
-        known = np.flatnonzero(~np.isnan(increases))
-        if not len(known) and values.min() > 0:
-            raise InvalidInputError(
-                f"series {name} is read as a counter, but only decreases; see --counter-column"
-            )
-        trailing_slot_count = int(slots[-1] - slots[known[-1] + 1]) if len(known) else 0
-        slots, slot_times, values = (
-            slots[known + 1] - slots[known[:1] + 1],
-            slot_times[known + 1],
-            increases[known],
-        )
+    slots, last_time, trailing_slot_count = offsets[starts].astype(np.int64), times[starts[-1]], 0
+    if role in COUNTER_ROLES:
+        increases = counters.compute_slot_increases(times, values, starts, interval, role is Role.COUNTER32)
+        known = np.flatnonzero(~np.isnan(increases)) + 1
+        if len(known):
+            last_time, trailing_slot_count = times[starts[known[-1]]], int(slots[-1] - slots[known[-1]])
+        slots, values = slots[known] - slots[known[:1]], increases[known - 1]
     elif len(starts) < len(values):
         values = np.add.reduceat(values, starts) / np.diff(starts, append=len(values))
-    axis = TimeAxis(float(slot_times[-1] if len(slots) else times[-1]), interval, scale, trailing_slot_count)
-    return Series(name, slots, values, interval * scale.unit_s if scale else None, axis, is_counter)
+    axis = TimeAxis(float(last_time), interval, scale, trailing_slot_count)
+    return Series(name, slots, values, interval * scale.unit_s if scale else None, axis)
 
 
 def _compute_offsets(
@@ -214,16 +210,3 @@ def _count_intervals(times: FloatArray, differences: FloatArray, interval: float
 def _compute_median(values: FloatArray) -> float:
     """Return the lower median, which is one of `values`."""
     return float(np.sort(values)[(len(values) - 1) // 2])
-
-
-def check_repeated_times(name: str, time_differences: FloatArray, values: FloatArray) -> None:
-    """Refuse to average what is evidently several series, or times that lost their precision."""
-    is_repeat = time_differences == 0
-    conflict_count = int(np.sum(is_repeat & (np.diff(values) != 0)))
-    distinct_count = len(values) - int(is_repeat.sum())
-    if conflict_count >= max(MIN_CONFLICT_COUNT, distinct_count // 2):
-        raise InvalidInputError(
-            f"series {name}: {len(values)} rows have only {distinct_count} distinct times, and rows with the "
-            "same time have different values. If the table has several series, pass --id-column; "
-            "if another column has the exact time, pass --time-column"
-        )

@@ -1,0 +1,85 @@
+"""Refuses a series whose observations evidently belong to several. The grid would average them."""
+
+import re
+import zlib
+
+import numpy as np
+from numpy.typing import NDArray
+
+from livestage.feed.schema import Role, SchemaError, format_setting
+from livestage.forecasting.series import MIN_CONFLICT_COUNT, FloatArray
+
+FILE_WINDOW_LENGTH = 48
+"""Files collide if they take turns in half of this many consecutive observations."""
+MAX_ROUNDING_ERROR = 0.005
+"""Of a value with three significant digits."""
+MIN_JUMP_RATIO = 3.0
+STEM_LABEL_COUNT = 1 << 16
+
+_NAME_TIMESTAMP = re.compile(r"(19|20)\d\d[-_]?\d\d[-_]?\d\d[-_T:\d]*|1\d{9}")
+
+
+def compute_file_label(stem: str) -> int:
+    """The high 16 bits identify the name without its timestamps, and the low ones the whole name."""
+    device, file = (
+        zlib.crc32(text.encode(errors="replace")) for text in (_NAME_TIMESTAMP.sub("", stem), stem)
+    )
+    return device % STEM_LABEL_COUNT * STEM_LABEL_COUNT + file % STEM_LABEL_COUNT
+
+
+def check_files(name: str, offsets: FloatArray, values: FloatArray, file_labels: NDArray[np.uint32]) -> None:
+    """Refuse files that have different values in one slot, or that take turns. `offsets` are the slots.
+
+    Exports that overlap agree, apart from their rounding and from a few revised rows.
+    """
+    is_switch = file_labels[1:] != file_labels[:-1]
+    if np.count_nonzero(is_switch) < MIN_CONFLICT_COUNT:
+        return
+    differences, is_integer = np.abs(np.diff(values)), values == np.rint(values)
+    is_switch &= differences > MAX_ROUNDING_ERROR * np.abs(values[1:])
+    is_switch &= (differences >= 1) | (is_integer[1:] == is_integer[:-1])
+    is_turn = _mark_returns(file_labels) | _mark_returns(file_labels // STEM_LABEL_COUNT)
+    is_collision = is_switch & (is_turn | (np.diff(offsets) == 0))
+    length = min(FILE_WINDOW_LENGTH, len(is_collision))
+    totals = np.append(0, np.cumsum(is_collision))
+    if 2 * (totals[length:] - totals[:-length]).max() >= length:
+        raise SchemaError(
+            f"several files have different values of series {name} in the same period. They are separate "
+            "series (--id-column file, with the other ids), or parts of one (--merge-files)",
+            format_setting("file_id", True),
+            format_setting("file_id", False),
+        )
+
+
+def check_slots(name: str, times: FloatArray, offsets: FloatArray, values: FloatArray) -> None:
+    """Refuse different values at most times, or values that differ much more within slots than between them.
+
+    A repeated poll has another time, and a similar value.
+    """
+    is_shared, is_repeat = np.diff(offsets) == 0, np.diff(times) == 0
+    min_count = max(MIN_CONFLICT_COUNT, np.count_nonzero(~is_shared) // 2)
+    if np.count_nonzero(is_shared) < min_count:
+        return
+    differences = np.abs(np.diff(values))
+    is_repeat &= differences > MAX_ROUNDING_ERROR * np.abs(values[1:])
+    if np.count_nonzero(is_repeat) < min_count:
+        slot_differences = np.abs(np.diff(values[np.append(True, ~is_shared)]))
+        if (
+            not len(slot_differences)
+            or np.median(differences[is_shared]) <= MIN_JUMP_RATIO * slot_differences.mean()
+        ):
+            return
+    raise SchemaError(
+        f"series {name}: {len(values)} rows have only {1 + np.count_nonzero(~is_shared)} distinct times, and "
+        f"rows with the same time have different values. If a column tells several series apart, give it the "
+        f"role {Role.ID.value!r} (--id-column). If another column has the exact time, name it in `time_columns` "
+        "(--time-column). Otherwise the rows can be averaged",
+        format_setting("duplicates", "mean"),
+    )
+
+
+def _mark_returns(labels: NDArray[np.uint32]) -> NDArray[np.bool_]:
+    """Mark the changes to a label that occurred earlier."""
+    is_first = np.zeros(len(labels), np.bool_)
+    is_first[np.unique(labels, return_index=True)[1]] = True
+    return np.asarray((labels[1:] != labels[:-1]) & ~is_first[1:])
