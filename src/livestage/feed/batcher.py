@@ -1,8 +1,11 @@
 """The interface between the feed and the code that builds a model's batches from rows."""
 
 import abc
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple, Self
+
+import numpy as np
+from numpy.typing import NDArray
 
 from livestage.feed.notices import Notices
 from livestage.feed.rows import Rows
@@ -60,6 +63,26 @@ class SeriesBatcher(Batcher):
 
         The feed submits a batch before it takes the next.
         """
+
+    @abc.abstractmethod
+    def add_submitted_rows(self, rows: Rows, schema: Schema) -> None:
+        """Add and count rows that the batches of an earlier release had. They make no batch due."""
+
+    @abc.abstractmethod
+    def import_observations(
+        self,
+        ids: Mapping[str, str],
+        file_stem: str | None,
+        column: str,
+        times: NDArray[np.float64],
+        values: NDArray[np.float64],
+        schema: Schema,
+    ) -> None:
+        """Add those of an earlier release's observations that are outside the series' period. Count none."""
+
+    @abc.abstractmethod
+    def get_cursor(self) -> SeriesCursor:
+        """Return the cursor after all rows so far."""
 
     @abc.abstractmethod
     def encode_state(self) -> Iterator[bytes]:

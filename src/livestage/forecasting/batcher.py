@@ -1,6 +1,6 @@
 """The forecaster's mapping from the feed's rows to batches."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from typing import Self
 
@@ -16,8 +16,7 @@ from livestage.feed.source import Source
 from livestage.forecasting.dataset import SeriesDataset, read_series
 from livestage.forecasting.options import FORECASTER_MODEL, get_forecaster_options
 from livestage.forecasting.series import FloatArray, Series
-from livestage.forecasting.series_keys import FILE_KIND, SeriesKey, get_id_kind
-from livestage.forecasting.series_store import Observations, create_points
+from livestage.forecasting.series_keys import create_key
 from livestage.forecasting.windows import AnyWindowOptions, sample_batch, select_training_series
 from livestage.protocol.api import MAX_INTEGER
 from livestage.protocol.batches import encode_batch
@@ -31,7 +30,7 @@ STATE_VERSION = 1
 
 _KEYS_WITHOUT_EFFECT_ON_STATE = (
     *("id_columns", "value_columns", "counter_columns", "metrics", "interval", "max_rate", "duplicates"),
-    *("on_invalid", "missing", "skip_lines", "units"),
+    *("on_invalid", "missing", "skip_lines"),
 )
 """They set roles, apply when a series is drawn, or admit cells that were refused."""
 
@@ -124,28 +123,26 @@ class WindowBatcher(SeriesBatcher):
             self._counts.advance_time(cursor.latest_time)
         self._batched_count = max(cursor.row_count, self._counts.skipped_count)
 
+    def add_submitted_rows(self, rows: Rows, schema: Schema) -> None:
+        for _ in self.add_rows(rows, schema):
+            pass
+        self._batched_count, self._counts.skipped_count = self._counts.get_total(), 0
+
     def import_observations(
         self,
-        key: Sequence[str],
-        id_columns: Sequence[str],
+        ids: Mapping[str, str],
+        file_stem: str | None,
+        column: str,
         times: FloatArray,
         values: FloatArray,
         schema: Schema,
     ) -> None:
-        """Add observations without counting rows. `key` is a file's stem if that is an id, ids and a column."""
-        *cells, column = key
-        kinds = list(map(get_id_kind, id_columns))
-        if len(cells) > len(kinds) and cells[0] == ",".join(kinds):
-            del cells[0]
-        encoded_key = SeriesKey(
-            tuple(cells), column, (*[FILE_KIND] * (len(cells) - len(kinds)), *kinds)
-        ).encode()
-        self.dataset.schema = schema
-        indices = np.repeat(self.dataset.index.add_keys([encoded_key]), len(times))
-        self.dataset.add_observations(
-            Observations(indices, create_points(times, values), np.zeros(len(times), np.uint32))
-        )
-        self._counts.advance_time(float(times.max()) if len(times) else None)
+        if schema.columns.get(column) in VALUE_ROLES:
+            self.dataset.schema = schema
+            self.dataset.extend_series(create_key(ids, file_stem, column), times, values)
+
+    def get_cursor(self) -> SeriesCursor:
+        return SeriesCursor(self._counts.get_total(), self._counts.latest_time)
 
     def add_rows(self, rows: Rows | None, schema: Schema) -> Iterator[tuple[BatchBuilder, SeriesCursor]]:
         dataset, counts = self.dataset, self._counts
@@ -161,7 +158,7 @@ class WindowBatcher(SeriesBatcher):
         later_counts = np.append(0, np.cumsum(counts.mark_later(rows.times[row_indices[bounds[:-1]]])))
         start = 0
         while start < len(bounds) - 1:
-            # Add the fewest rows that can complete a batch. No row evicts a later one of the same call.
+            # Add the fewest rows that can complete a batch. More than are retained would not all count.
             due_count = self._batched_count + self.rows_per_batch
             stop = min(
                 start + min(due_count - counts.stored_count, MAX_RETAINED_OBSERVATIONS),
@@ -174,8 +171,8 @@ class WindowBatcher(SeriesBatcher):
             yield from self._iterate_due_batches()
         if expired_count := dataset.store.expired_count - expired_count:
             self.notices.report_once(
-                f"{rows.source_name}: {expired_count} values from line {rows.line_numbers[0]} on are not used "
-                f"now, since their series have {MAX_RETAINED_OBSERVATIONS} later ones. --steps uses all rows"
+                f"{rows.source_name}: {expired_count} values from line {rows.line_numbers[0]} on are older "
+                f"than the {MAX_RETAINED_OBSERVATIONS} that their series retain, and are not used now"
             )
 
     def encode_state(self) -> Iterator[bytes]:

@@ -6,7 +6,7 @@ import zlib
 import numpy as np
 from numpy.typing import NDArray
 
-from livestage.feed.schema import Role, SchemaError, format_setting
+from livestage.feed.schema import SchemaError, format_setting
 from livestage.forecasting.series import MIN_CONFLICT_COUNT, FloatArray
 
 FILE_WINDOW_LENGTH = 48
@@ -71,9 +71,8 @@ def check_slots(name: str, times: FloatArray, offsets: FloatArray, values: Float
             return
     raise SchemaError(
         f"series {name}: {len(values)} rows have only {1 + np.count_nonzero(~is_shared)} distinct times, and "
-        f"rows with the same time have different values. If a column tells several series apart, give it the "
-        f"role {Role.ID.value!r} (--id-column). If another column has the exact time, name it in `time_columns` "
-        "(--time-column). Otherwise the rows can be averaged",
+        "rows with the same time have different values. If a column tells several series apart, pass "
+        "--id-column. If another column has the exact time, pass --time-column. Otherwise the rows can be averaged",
         format_setting("duplicates", "mean"),
     )
 

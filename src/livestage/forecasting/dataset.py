@@ -26,8 +26,8 @@ from livestage.forecasting.series import (
     build_series,
     create_grid,
 )
-from livestage.forecasting.series_keys import SeriesIndex
-from livestage.forecasting.series_store import Mask, Observations, SeriesStore
+from livestage.forecasting.series_keys import SeriesIndex, SeriesKey
+from livestage.forecasting.series_store import Mask, Observations, SeriesStore, create_points
 from livestage.forecasting.time_scales import SECONDS, TimeTable, count_trailing_slots, scale_unix_times
 from livestage.forecasting.trends import Sample
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
@@ -96,6 +96,15 @@ class SeriesDataset:
                 self.roles.members.setdefault(get_role_key(key), []).append(series_index)
         return is_new
 
+    def extend_series(self, key: SeriesKey, times: FloatArray, values: FloatArray) -> None:
+        """Add the observations that are before or after all that the series has."""
+        (series_index,) = self.index.add_keys([key.encode()])
+        self.store.reserve_series(len(self.index.encoded_keys))
+        stored_times = self._get_sample(series_index).times
+        is_outside = (times < stored_times.min(initial=np.inf)) | (times > stored_times.max(initial=-np.inf))
+        indices, labels = np.full(len(times), series_index), np.zeros(len(times), np.uint32)
+        self.add_observations(Observations(indices, create_points(times, values), labels).select(is_outside))
+
     def get_series(self, series_index: int) -> Series:
         """A series that is not used has no slots. Raises `SchemaError`."""
         if series_index not in self._cache:
@@ -108,7 +117,7 @@ class SeriesDataset:
         self._create_checked_grid(series_index, is_counter=False)
 
     def list_series(self, source_name: str, parts: Sequence[Rows]) -> list[Series]:
-        """Return the usable series of the added `parts`, each with the slots of its last rows without a value."""
+        """Return the usable series. The added `parts` show which of them end with rows without a value."""
         self.check_trainable(source_name)
         self.report_unused_data()
         gaps, all_series = self._collect_gaps(parts), []

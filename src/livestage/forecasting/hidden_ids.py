@@ -84,8 +84,8 @@ def has_simultaneous_values(column: ColumnSample) -> bool:
 def has_consecutive_series(column: ColumnSample, is_text: bool, measurements: Sequence[FloatArray]) -> bool:
     """Whether most ids have several long runs of `column`, and no value returns.
 
-    A gauge that changes in steps has that form too. So numbers count only if their runs have one length, or if
-    one of `measurements` jumps between most of them.
+    A gauge that changes in steps has that form too. So numbers count only if their runs have one length, or
+    if one of `measurements` jumps between most of them.
     """
     id_indices, _, labels = column
     is_first = np.diff(id_indices, prepend=-1) != 0

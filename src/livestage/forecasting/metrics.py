@@ -1,7 +1,7 @@
 """Gives each metric one role for all its series, and checks the series against it.
 
-A metric is a value column, or in a long table what its id cells name. A series that does not fit its role is not
-used. If that holds for most series of the metric, the role is wrong, and the feed stops.
+A metric is a value column, or in a long table what its id cells name. A series that does not fit its role is
+not used. If that holds for most series of the metric, the role is wrong, and the feed stops.
 """
 
 import re
@@ -41,7 +41,7 @@ class MetricRoles:
         self._notices = notices
         self._is_stream = is_stream
         self._checked_counts: dict[str, int] = {}
-        """By `get_role_key`: the observations of the series for which most others last fitted their role."""
+        """By `get_role_key`: the length of the series that last caused a check of the whole metric."""
 
     def decide_roles(self, schema: Schema) -> None:
         """Decide and check the metrics that have no role. One that rarely changes is decided by the others."""
@@ -108,7 +108,8 @@ class MetricRoles:
         max_rate = float(np.floor((counters.MODULUS - 1) / np.median(np.diff(np.unique(sample.times)))))
         return SchemaError(
             f"{_describe_series(key, sample, problem)}. Its increases are known only if it gains at most "
-            f"{max_rate:.0f} per second. Otherwise export a 64-bit counter such as ifHCInOctets, or poll more often",
+            f"{max_rate:.0f} per second. Otherwise export a 64-bit counter such as ifHCInOctets, or poll "
+            "more often",
             *[format_setting("max_rate", max_rate)] * (schema.max_rate is None and "may" in problem),
             format_setting(role_key, Role.IGNORE),
         )

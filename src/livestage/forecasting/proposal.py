@@ -13,7 +13,6 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import structs
 
-from livestage.feed.csv_reader.influx import is_influx_header
 from livestage.feed.csv_reader.time_columns import CALENDAR_NAME
 from livestage.feed.csv_reader.times import TIME_NAME
 from livestage.feed.notices import Notices
@@ -78,9 +77,8 @@ class _Table:
     """The samples that have the same columns."""
 
     def __init__(self, samples: Sequence[SampleRows], has_dates: bool) -> None:
-        self.first = samples[0]
         self.has_dates = has_dates
-        self.names: list[str] = self.first.cells.column_names
+        self.names: list[str] = samples[0].cells.column_names
         self.cells = pa.concat_tables(sample.cells.select(self.names) for sample in samples)
         self.times = np.concatenate(
             [sample.rows.times for sample in samples if sample.rows.times is not None]
@@ -162,27 +160,10 @@ def _find_kind(table: _Table, name: str, schema: Schema, roles: dict[str, Role])
     if name in roles:
         is_tag = any(pattern.fullmatch(name) for pattern in (_TAG_NAME, _TEXT_TAG_NAME, _ATTRIBUTE_NAME))
         return _Kind.UNUSED if roles[name] is not Role.ID else _Kind.TAG if is_tag else _Kind.ID
-    kind = _find_export_kind(table, name) or _find_named_kind(table, name)
+    kind = _find_named_kind(table, name)
     if kind is _Kind.VALUE and schema.value_columns is not None:
         kind = _Kind.LABEL
     return kind if kind is _Kind.VALUE or schema.id_columns is None else _Kind.UNUSED
-
-
-def _find_export_kind(table: _Table, name: str) -> _Kind | None:
-    """InfluxDB and Prometheus state their labels."""
-    titles, ungrouped_names = table.first.titles, table.first.ungrouped_names
-    if is_influx_header(titles):
-        if name not in table.numbers and name in ungrouped_names:
-            # If the group key has no tag, group() may have removed the tags from it.
-            has_tags = not ungrouped_names.issuperset(set(table.names) - {"field", "measurement"})
-            return _Kind.UNUSED if has_tags else _Kind.ATTRIBUTE
-        if name == "value":
-            return _Kind.VALUE
-        if "_value" in titles or name not in table.numbers:
-            return _Kind.ID
-    if {"__name__", "value"} <= set(titles) and name != "value" and not TIME_NAME.fullmatch(name):
-        return _Kind.ID
-    return None
 
 
 def _find_named_kind(table: _Table, name: str) -> _Kind:
@@ -223,9 +204,7 @@ def _decide_ids(
     if schema.id_columns is not None:
         return kinds
     if len(id_columns := sort_rows()) > 1:
-        for name in (
-            name for name in id_columns if name in open_names and not _find_export_kind(table, name)
-        ):
+        for name in (name for name in id_columns if name in open_names):
             sort_rows(name)
             if hidden_ids.has_recurring_runs(table.get_column(name, True), table.has_dates):
                 raise _create_id_error(
@@ -309,12 +288,11 @@ def _decide_metrics(
             if schema.columns[name] in VALUE_ROLES and pa.types.is_floating(rows.table[name].type):
                 columns[name] = rows.table[name]
         dataset.add_rows(replace(rows, table=pa.table(columns)))
-    if is_first and dataset.store.counts.any() and not dataset.trainable_indices:
-        if sum(sample.cells.nbytes for sample in samples) < MIN_LARGE_SAMPLE_BYTES:
-            try:
-                dataset.check_trainable(samples[0].rows.source_name)
-            except InvalidInputError as error:
-                raise SampleTooSmallError(str(error)) from error
+    if is_first and samples and sum(sample.cells.nbytes for sample in samples) < MIN_LARGE_SAMPLE_BYTES:
+        try:
+            dataset.check_trainable(samples[0].rows.source_name)
+        except InvalidInputError as error:
+            raise SampleTooSmallError(str(error)) from error
     for members in dataset.roles.members.values():
         dataset.check_collisions(members[0])
     dataset.roles.decide_roles(schema)

@@ -1,12 +1,13 @@
 """Assigns the cells of rows to series. A series is one value column of one id."""
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from livestage.feed.csv_reader.units import are_units_compatible
 from livestage.feed.files.names import get_stem
@@ -90,7 +91,7 @@ class SeriesIndex:
                 )
             series_indices = self.add_keys(keys)[key_indices]
             if name in rows.units:
-                self._check_units(rows.source_name, series_indices, pa.array(rows.units[name][row_indices]))
+                self._check_units(rows.source_name, series_indices, rows.units[name][row_indices])
             parts.append((row_indices, series_indices, values))
         row_indices, series_indices, values = map(np.concatenate, zip(*parts, strict=True))
         order = np.argsort(row_indices, kind="stable")
@@ -108,19 +109,31 @@ class SeriesIndex:
             points = rows.times[row_indices].astype(np.complex128)
             yield Observations(indices, points, np.zeros(len(points), np.uint32)).select(indices >= 0)
 
-    def _check_units(self, source_name: str, series_indices: IndexArray, units: pa.Array) -> None:
-        encoded = units.dictionary_encode()
+    def _check_units(self, source_name: str, series_indices: IndexArray, units: NDArray[np.object_]) -> None:
+        """A unit of `None`, which 0 has, fits every series."""
+        array = pa.array(units, pa.string())
+        series_indices, encoded = (
+            series_indices[np.asarray(array.is_valid())],
+            array.drop_null().dictionary_encode(),
+        )
         names = encoded.dictionary.to_pylist()
         for pair in np.unique(series_indices * len(names) + encoded.indices.to_numpy()).tolist():
             series_index, unit = pair // len(names), names[pair % len(names)]
             if not are_units_compatible(earlier := self.units.get(series_index, unit), unit):
                 key = self.get_key(series_index)
                 raise SchemaError(
-                    f"{source_name}: series {key.get_name()} has the unit {unit or 'none'}, and another unit, "
-                    f"{earlier or 'none'}, in other rows. Convert the values to one unit, or do not use them",
+                    f"{source_name}: series {key.get_name()} has the unit {unit or 'none'}, but other rows "
+                    f"have another unit, {earlier or 'none'}. Convert the values to one unit, or omit them",
                     format_setting(f"columns.{key.column}", Role.IGNORE),
                 )
             self.units[series_index] = unit or earlier
+
+
+def create_key(ids: Mapping[str, str], file_stem: str | None, column: str) -> SeriesKey:
+    """`ids` has the cell of each id column."""
+    pairs = [(FILE_KIND, file_stem)] if file_stem is not None else []
+    pairs += [(get_id_kind(name), ids[name]) for name in sorted(ids)]
+    return SeriesKey(tuple(cell for _, cell in pairs), column, tuple(kind for kind, _ in pairs))
 
 
 def get_file_stem(rows: Rows) -> str:
@@ -139,7 +152,7 @@ def has_file_id(schema: Schema, id_columns: Sequence[str]) -> bool:
 def _select_cells(
     rows: Rows, schema: Schema, has_value: bool
 ) -> Iterator[tuple[str, FloatArray, IndexArray, list[str], IndexArray]]:
-    """Yield each value column's name, values and rows, the distinct encoded keys, and each row's key index."""
+    """Yield a value column's name, values and rows, its distinct encoded keys, and each row's key index."""
     names = rows.table.column_names
     id_columns = sorted(name for name in names if schema.columns[name] is Role.ID)
     id_cells = [_normalize_ids(rows.table[name].combine_chunks()) for name in id_columns]

@@ -1,8 +1,8 @@
 """Holds the observations of all series in two arrays.
 
 A series is a sorted set of (time, value). So adding an observation again changes nothing, and a late one is
-inserted. Each series has a contiguous segment of the arrays, with spare capacity at its end. No operation loops
-over observations or series in Python.
+inserted. Each series has a contiguous segment of the arrays, with spare capacity at its end. No operation
+loops over observations or series in Python.
 """
 
 from typing import NamedTuple
@@ -82,7 +82,7 @@ class SeriesStore:
         return is_new
 
     def _find_offsets(self, observations: Observations) -> tuple[IndexArray, Mask]:
-        """Return the number of smaller points in each observation's series, and whether that has the point."""
+        """Return the number of smaller points in each observation's series, and whether it is stored."""
         points = observations.points
         starts, counts = self._starts[observations.series_indices], self.counts[observations.series_indices]
         low, high = counts.copy(), counts.copy()
@@ -120,7 +120,7 @@ class SeriesStore:
         return np.greater_equal(final_offsets, np.repeat(evicted_counts, added_counts))
 
     def _reserve_capacity(self, series: IndexArray, counts: IndexArray) -> None:
-        """Move the segments that cannot hold `counts` to the end of the arrays, or all segments to new ones."""
+        """Move the segments that cannot hold `counts` to the end of the arrays, or all to new arrays."""
         is_full = counts > self._capacities[series]
         if not is_full.any():
             return

@@ -13,7 +13,7 @@ SECONDS_PER_DAY = 86_400
 SECONDS_PER_MONTH = 2_629_746
 MAX_MONTH_DEVIATION_S = 4 * SECONDS_PER_DAY
 MAX_LEAD = 1 / 6
-"""A row may precede its slot by this share of an interval, as after a clock change between six-hourly rows."""
+"""A row may precede its slot by this share of an interval, as after a clock change at six-hour steps."""
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 SECONDS = TimeScale(1.0, 0.0)
 
@@ -32,8 +32,8 @@ class TimeTable:
         distinct, firsts, inverse = np.unique(indices, return_index=True, return_inverse=True)
         if (is_conflict := times != times[firsts][inverse]).any():
             raise InvalidInputError(
-                f"{source_name}: the time tables have two dates for the index {indices[is_conflict][0]:.15g}. "
-                "Put each time table with its files in a source of their own"
+                f"{source_name}: the time tables have two dates for the index "
+                f"{indices[is_conflict][0]:.15g}. Put each time table with its files in a source of their own"
             )
         self.indices, self.times = distinct, times[firsts]
         if len(distinct) > 1:
@@ -60,8 +60,8 @@ def count_trailing_slots(
 ) -> int:
     """Count the slots after `axis.last_time` that the last of the sorted `gap_times` has reached.
 
-    These are the times of the series' rows without a value. Such a row may be slightly early for its slot. But
-    if rows usually precede the values by that much, they are the polls of another column.
+    These are the times of the series' rows without a value. Such a row may be slightly early for its slot.
+    But if rows usually precede the values by that much, they are the polls of another column.
     """
     scale = axis.scale if has_dates and axis.scale else SECONDS
     interval = axis.interval * scale.unit_s
