@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Callable, Iterator, Mapping
 
-from livestage.feed.batchers import Batcher
+from livestage.feed.batcher import Batcher
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.hash_seed import check_hash_seed
 from livestage.protocol.job import JobConfig, JobManifest

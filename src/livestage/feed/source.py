@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from livestage.feed.rows import Rows
@@ -64,7 +65,14 @@ class Chunk:
     def slice_rows(self, start: int, stop: int | None = None) -> "Chunk":
         indices = slice(start, stop)
         position = self.get_position(min(start, len(self)))
-        return Chunk(self.partition, position, self.rows[indices], self.offsets[indices], self.digests[indices])
+        return Chunk(
+            self.partition, position, self.rows[indices], self.offsets[indices], self.digests[indices]
+        )
+
+
+def create_empty_chunk(partition: str, start: Position) -> Chunk:
+    rows = Rows(start.name, np.zeros(0, np.int64), pa.table({}))
+    return Chunk(partition, start, rows, np.zeros(0, np.int64), np.zeros(0, np.uint64))
 
 
 class Source(Protocol):
@@ -73,10 +81,12 @@ class Source(Protocol):
     schema: Schema
     """Of all chunks so far. The source may add keys to it while it reads, and changes none."""
 
-    def list_partitions(self, positions: Mapping[str, Position]) -> Collection[str]:
-        """Return the partitions that the source can read again after `positions`.
+    def check_partitions(
+        self, submitted: Mapping[str, Position], read: Mapping[str, Position]
+    ) -> Mapping[str, bool]:
+        """Return, for each partition that still exists, whether the rows between the positions are unchanged.
 
-        The feed calls it once, at its start. From the others, it submits its stored copy of unsubmitted rows.
+        The feed has a copy of those rows. It submits the copy, unless they have changed or were invalid.
         """
 
     def read_chunks(self, positions: Mapping[str, Position]) -> Iterator[Chunk | None]:

@@ -1,0 +1,1 @@
+"""The source that reads a file, a directory or a pipe."""

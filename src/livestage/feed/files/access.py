@@ -1,0 +1,199 @@
+"""Lists, opens and decompresses the files of a source."""
+
+import bz2
+import contextlib
+import errno
+import glob
+import gzip
+import io
+import lzma
+import os
+import stat
+import time
+import zipfile
+import zlib
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from livestage.feed.files.names import COMPRESSION_SUFFIX, is_csv_name
+from livestage.feed.notices import Notices
+from livestage.protocol.errors import InvalidInputError
+
+SETTLE_TIME_S = 1.0
+"""A file without a visible writer counts as complete once it has been unmodified for this long."""
+
+
+class ReadError(InvalidInputError):
+    """A file cannot be read now. With `--follow`, the next scan tries it again."""
+
+
+class FileChangedError(ReadError):
+    """The file was removed, replaced or rewritten since it was listed."""
+
+
+class Signature(NamedTuple):
+    """Changes whenever a file does. It saves reading an unchanged file, and identifies none."""
+
+    inode: int
+    size: int
+    change_time_ns: int
+
+
+class ListedFile(NamedTuple):
+    name: str
+    """Relative to the source directory, with escapes for the bytes that are not UTF-8."""
+    path: str
+    signature: Signature
+    modification_time_ns: int
+    is_link: bool
+
+
+def list_files(path: Path, notices: Notices) -> dict[str, ListedFile]:
+    """Return the file, or the CSV files under the directory. A file with several names is listed once."""
+    skipped_names: list[str] = []
+    linked_names: list[str] = []
+    files: dict[str, ListedFile] = {}
+    inodes: set[tuple[int, int]] = set()
+    is_directory = path.is_dir()
+    entries = _iterate_entries(path, "", skipped_names) if is_directory else [(path.is_symlink(), path.name)]
+    for is_link, raw_name in sorted(entries):
+        name = os.fsencode(raw_name).decode(errors="backslashreplace")
+        if name in files:
+            raise InvalidInputError(f"{path} has two files whose escaped name is {name}; rename one")
+        file_path = os.path.join(path, raw_name) if is_directory else str(path)
+        with contextlib.suppress(FileNotFoundError):
+            status = os.stat(file_path)
+            if (status.st_dev, status.st_ino) in inodes:
+                linked_names.append(name)
+            else:
+                inodes.add((status.st_dev, status.st_ino))
+                files[name] = ListedFile(name, file_path, _get_signature(status), status.st_mtime_ns, is_link)
+    notices.report_names(f"{path}: skipped as hidden or not CSV", sorted(skipped_names))
+    notices.report_names(f"{path}: skipped as another name of a listed file", linked_names)
+    return files
+
+
+class OpenFile:
+    """The decompressed bytes of a listed file. Each failure is a `ReadError`."""
+
+    def __init__(self, file: ListedFile, resources: contextlib.ExitStack) -> None:
+        self._path = file.path
+        with self._convert_errors():
+            self._raw = resources.enter_context(open(file.path, "rb", buffering=0))  # noqa: SIM115
+            if os.fstat(self._raw.fileno()).st_ino != file.signature.inode:
+                raise FileChangedError(f"{file.path} was replaced while it was read")
+            suffix = COMPRESSION_SUFFIX.search(file.name)
+            self._stream = _DECOMPRESSORS[suffix[1].lower()](self._raw) if suffix else None
+
+    def read_bytes(self, offset: int, size: int) -> bytes:
+        """Return fewer bytes only at the end, or before an error, which the next call raises."""
+        data = bytearray()
+        try:
+            with self._convert_errors():
+                if self._stream is None:
+                    return os.pread(self._raw.fileno(), size, offset)
+                self._stream.seek(offset)
+                while len(data) < size and (part := self._stream.read1(size - len(data))):
+                    data += part
+        except ReadError as error:
+            if not data:
+                raise
+            self._stream = _FailedStream(error)
+        return bytes(data)
+
+    def sync_file(self) -> None:
+        """Make what was read durable, so that a power loss cannot leave the file shorter than its position."""
+        try:
+            os.fdatasync(self._raw.fileno())
+        except OSError as error:
+            if error.errno not in (errno.EINVAL, errno.EROFS):  # The file system is read-only.
+                raise
+
+    @contextlib.contextmanager
+    def _convert_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except FileNotFoundError as error:
+            raise FileChangedError(f"{self._path} was removed while it was read") from error
+        except (EOFError, OSError, RuntimeError, lzma.LZMAError, zlib.error, zipfile.BadZipFile) as error:
+            action = "read" if isinstance(error, OSError) and error.errno else "decompressed"
+            raise ReadError(f"{self._path} cannot be {action}: {error}") from error
+
+
+class _FailedStream(NamedTuple):
+    """A decompressor's state is undefined after an error."""
+
+    error: ReadError
+
+    def seek(self, offset: int) -> None:
+        raise self.error
+
+
+@contextlib.contextmanager
+def open_file(file: ListedFile) -> Iterator[OpenFile]:
+    with contextlib.ExitStack() as resources:
+        yield OpenFile(file, resources)
+
+
+def read_start(file: ListedFile, size: int) -> bytes:
+    """Return as many of the first `size` decompressed bytes as can be read now."""
+    with contextlib.suppress(ReadError), open_file(file) as opened:
+        return opened.read_bytes(0, size)
+    return b""
+
+
+def wait_until_settled(file: ListedFile) -> bool:
+    """Return whether the file is still as it was listed when it has had `SETTLE_TIME_S` to change."""
+    age_s = max(0.0, time.time() - file.modification_time_ns / 1e9)
+    time.sleep(max(0.0, SETTLE_TIME_S - age_s))
+    with contextlib.suppress(FileNotFoundError):
+        return _get_signature(os.stat(file.path)) == file.signature
+    return False
+
+
+def list_written_paths() -> set[str]:
+    """Return the files that are open for writing in the processes that this user may inspect."""
+    paths = set()
+    for link in glob.glob("/proc/[0-9]*/fd/*"):
+        with contextlib.suppress(OSError):
+            if os.lstat(link).st_mode & stat.S_IWUSR:
+                paths.add(os.readlink(link))
+    return paths
+
+
+def _iterate_entries(root: Path, prefix: str, skipped_names: list[str]) -> Iterator[tuple[bool, str]]:
+    """Yield whether each file is a symbolic link, and its name."""
+    try:
+        entries = list(os.scandir(root / prefix))
+    except (FileNotFoundError, PermissionError) as error:
+        skipped_names.append(f"{prefix or '.'} ({error.strerror})")
+        return
+    for entry in entries:
+        is_visible = not entry.name.startswith(".")
+        if is_visible and entry.is_dir(follow_symlinks=False):
+            yield from _iterate_entries(root, f"{prefix}{entry.name}/", skipped_names)
+        elif is_visible and is_csv_name(entry.name) and entry.is_file():
+            yield entry.is_symlink(), prefix + entry.name
+        else:
+            skipped_names.append(prefix + entry.name)
+
+
+def _get_signature(status: os.stat_result) -> Signature:
+    return Signature(status.st_ino, status.st_size, status.st_ctime_ns)
+
+
+def _open_zip_member(file: io.FileIO) -> Any:
+    archive = zipfile.ZipFile(file)
+    names = [name for name in archive.namelist() if not name.endswith("/") and "__MACOSX/" not in name]
+    if len(names) != 1:
+        raise OSError(f"the archive has {len(names)} files, expected 1")
+    return archive.open(names[0])
+
+
+_DECOMPRESSORS: dict[str, Callable[[Any], Any]] = {
+    "gz": gzip.open,
+    "bz2": bz2.open,
+    "xz": lzma.open,
+    "zip": _open_zip_member,
+}

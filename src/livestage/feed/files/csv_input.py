@@ -1,0 +1,56 @@
+"""What the file source and the pipe source share: the options, and a schema that grows with new headers."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from livestage.feed.csv_reader.reader import CsvReader
+from livestage.feed.files.identity import Declarations
+from livestage.feed.notices import Notices
+from livestage.feed.proposer.proposal import SampleFile, SeriesProposer, propose_schema
+from livestage.feed.rows import RejectedRow
+from livestage.feed.schema import SampleTooSmallError, Schema
+
+
+class ReadOptions(NamedTuple):
+    propose_series: SeriesProposer | None = None
+    """`None` for a model that takes rows."""
+    is_schema_proposed: bool = False
+    """Only a new header extends the schema."""
+    is_stream: bool = False
+    """The rows are submitted as they are read, so each file is synced first."""
+    should_follow: bool = False
+    declarations: Declarations = Declarations()
+    on_rejected: Callable[[list[RejectedRow]], None] | None = None
+
+    def is_strict(self) -> bool:
+        """Whether a row that is read twice would be submitted twice, against the feed's promise."""
+        return self.is_stream and self.propose_series is None
+
+
+class CsvInput:
+    def __init__(self, name: str, schema: Schema, notices: Notices, options: ReadOptions) -> None:
+        self.name = name
+        self.schema = schema
+        self.notices = notices
+        self.options = options
+        self.is_schema_proposed = options.is_schema_proposed
+
+    def extend_schema(self, files: Sequence[SampleFile], can_wait: bool) -> bool:
+        """Return `False` if the schema needs more rows, and `can_wait`."""
+        try:
+            self.schema = propose_schema(files, self.schema, self.notices, self.options.propose_series)
+        except SampleTooSmallError as error:
+            if not can_wait:
+                raise
+            self.notices.report_once(f"waiting for more rows: {error}", (SampleTooSmallError, error.settings))
+            return False
+        self.is_schema_proposed = True
+        return True
+
+    def create_reader(
+        self, name: str, is_quiet: bool = False, default_header: tuple[str, ...] | None = None
+    ) -> CsvReader:
+        """A quiet reader only identifies its file, and reports nothing."""
+        notices = Notices(lambda _: None) if is_quiet else self.notices
+        on_rejected = None if is_quiet else self.options.on_rejected
+        return CsvReader(name, self.schema, notices, on_rejected=on_rejected, default_header=default_header)

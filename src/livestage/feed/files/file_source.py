@@ -1,0 +1,91 @@
+"""The source of a file or a directory: a sequence of scans."""
+
+import itertools
+import math
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+
+from livestage.feed.files.access import FileChangedError, ListedFile, list_files
+from livestage.feed.files.csv_input import CsvInput, ReadOptions
+from livestage.feed.files.identity import FileIndex
+from livestage.feed.files.scan import Scan, ScanHistory, list_samples
+from livestage.feed.notices import Notices
+from livestage.feed.schema import Schema
+from livestage.feed.source import Chunk, Position, SourceChangedError
+from livestage.protocol.errors import InvalidInputError
+
+POLL_INTERVAL_S = 0.25
+MAX_POLL_INTERVAL_S = 5.0
+"""The interval rises with the time that it takes to list and identify the files."""
+DOUBT_TIMEOUT_S = 60.0
+"""With `--follow`, a file in doubt waits this long for a rotation or an upload to finish."""
+MAX_SCAN_COUNT = 10
+"""Without `--follow`, a scan is repeated if files were renamed or replaced during it."""
+
+
+class FileSource(CsvInput):
+    def __init__(
+        self, path: Path, schema: Schema, notices: Notices, options: ReadOptions, index: FileIndex
+    ) -> None:
+        super().__init__(str(path), schema, notices, options)
+        self._path = path
+        self._history = ScanHistory(index, options.declarations)
+        self._doubt_times: dict[str, float] = {}
+
+    def check_partitions(
+        self, submitted: Mapping[str, Position], read: Mapping[str, Position]
+    ) -> Mapping[str, bool]:
+        offsets = [
+            position.offset for partition, position in submitted.items() if read[partition] != position
+        ]
+        scan = self._start_scan(read, offsets, can_wait=True)
+        return scan.check_partitions(submitted) if scan else {}
+
+    def read_chunks(self, positions: Mapping[str, Position]) -> Iterator[Chunk | None]:
+        should_follow = self.options.should_follow
+        for scan_count in itertools.count(1):
+            start_time = time.monotonic()
+            scan = self._start_scan(positions, (), should_follow)
+            interval_s = min(max(POLL_INTERVAL_S, time.monotonic() - start_time), MAX_POLL_INTERVAL_S)
+            if scan is not None:
+                yield from scan.read_files()
+                if not scan.errors:
+                    self._history.declarations = self._history.declarations.select_lasting()
+                if should_follow:
+                    self._wait_for_errors(scan.errors)
+                elif not scan.errors:
+                    return
+                elif scan_count == MAX_SCAN_COUNT or not self._has_raced(scan):
+                    raise next(iter(scan.errors.values()))
+            if should_follow:
+                yield None
+                time.sleep(interval_s)
+
+    def _start_scan(
+        self, positions: Mapping[str, Position], offsets: Iterable[int], can_wait: bool
+    ) -> Scan | None:
+        """Return `None` if the files have too few rows for a schema."""
+        files = self._list_files()
+        if not self.is_schema_proposed:
+            if not self.extend_schema(list_samples(files, self.options.should_follow), can_wait):
+                return None
+        return Scan(self, files, positions, self._history, offsets)
+
+    def _list_files(self) -> dict[str, ListedFile]:
+        return list_files(self._path, self.notices)
+
+    def _has_raced(self, scan: Scan) -> bool:
+        is_changed = any(isinstance(error, FileChangedError) for error in scan.errors.values())
+        return is_changed or self._list_files().keys() != scan.files.keys()
+
+    def _wait_for_errors(self, errors: Mapping[str, InvalidInputError]) -> None:
+        now = time.monotonic()
+        names = [name for name, error in errors.items() if isinstance(error, SourceChangedError)]
+        self._doubt_times = {name: self._doubt_times.get(name, now) for name in names}
+        for name, error in errors.items():
+            if now - self._doubt_times.get(name, math.inf) >= DOUBT_TIMEOUT_S:
+                raise error
+            if not isinstance(error, FileChangedError):
+                limit = f" up to {DOUBT_TIMEOUT_S:.0f} s" * (name in self._doubt_times)
+                self.notices.report_once(f"waiting{limit} for {name}: {error}", (name, type(error)))

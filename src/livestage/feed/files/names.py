@@ -1,0 +1,102 @@
+"""What the names of files say: which are CSV input, and which are rotated parts of another."""
+
+import functools
+import posixpath
+import re
+from collections.abc import Iterable, Mapping
+
+COMPRESSION_SUFFIX = re.compile(r"\.(gz|bz2|xz|zip)$", re.IGNORECASE)
+_CSV_SUFFIX = re.compile(rf"\.[ct]sv([-._]\d[-_\d]*)?({COMPRESSION_SUFFIX.pattern})?$", re.IGNORECASE)
+"""Log rotation appends a number or a date, and then compresses."""
+_STEM_SUFFIX = re.compile(r"(\.\d+|-[-\d]{8,})(?=\.[ct]sv$)", re.IGNORECASE)
+"""With its `extension` option, logrotate puts the number or the date before the extension."""
+_INDEX_SUFFIX = re.compile(r"\.(0|[1-9]\d{0,2})")
+
+
+def is_csv_name(name: str) -> bool:
+    return _CSV_SUFFIX.search(name) is not None
+
+
+def is_compressed(name: str) -> bool:
+    return COMPRESSION_SUFFIX.search(name) is not None
+
+
+def get_stem(name: str) -> str:
+    """Return `name` without its suffixes. Rotating or compressing a file does not change it."""
+    return _CSV_SUFFIX.sub("", name) if is_csv_name(name) else re.sub(r"\.\w+$", "", name)
+
+
+def remove_compression_suffix(name: str) -> str:
+    return COMPRESSION_SUFFIX.sub("", name)
+
+
+def remove_rotation_suffix(name: str) -> str:
+    """Return `a.csv` for `a.csv.1.gz` and for `a.csv.gz`."""
+    match = _CSV_SUFFIX.search(name)
+    return name[: match.start(1)] if match and match[1] else remove_compression_suffix(name)
+
+
+class Rotations:
+    """Assigns each rotated part to the current file with its name in the nearest directory.
+
+    With `has_stem_suffixes`, `a.1.csv` is a part of `a.csv`, if that exists and it has no parts of its own.
+    """
+
+    def __init__(self, names: Iterable[str], has_stem_suffixes: bool) -> None:
+        self._has_stem_suffixes = has_stem_suffixes
+        self._directories: dict[str, list[str]] = {}
+        """Of the current files, by base name."""
+        self._rotated_bases: set[str] = set()
+        for name in dict.fromkeys(map(remove_compression_suffix, names)):
+            directory, base = posixpath.split(remove_rotation_suffix(name))
+            if name == remove_rotation_suffix(name):
+                self._directories.setdefault(base, []).append(directory)
+            else:
+                self._rotated_bases.add(base)
+        self.get_current_name = functools.cache(self._find_current_name)
+
+    def _find_current_name(self, name: str) -> str:
+        directory, base = posixpath.split(current := remove_rotation_suffix(name))
+        if current == remove_compression_suffix(name):
+            shorter = _STEM_SUFFIX.sub("", base)
+            is_part = shorter != base and shorter in self._directories and base not in self._rotated_bases
+            if not (self._has_stem_suffixes and is_part):
+                return current
+            base = shorter
+        candidates = self._directories.get(base, [directory])
+        return posixpath.join(min(candidates, key=lambda other: _get_distance(directory, other)), base)
+
+    def is_rotated(self, name: str) -> bool:
+        return self.get_current_name(name) != remove_compression_suffix(name)
+
+    def sort_names(self, times_ns: Mapping[str, int]) -> dict[str, list[str]]:
+        """Return the names by current file, in natural order. A file follows its parts, oldest first."""
+        groups: dict[str, list[str]] = {}
+        for name in sorted(times_ns, key=_pad_numbers):
+            groups.setdefault(self.get_current_name(name), []).append(name)
+        for current, names in groups.items():
+            parts = [name for name in names if self.is_rotated(name)]
+            parts.sort(key=lambda name: _pad_numbers(_get_rotation_suffix(name)))
+            if all(_INDEX_SUFFIX.fullmatch(_get_rotation_suffix(name)) for name in parts):
+                # A larger number is older, unless the times show a rotation that counts upward.
+                times = [times_ns[name] for name in (*parts, current) if name in times_ns]
+                if len(parts) < 2 or times != sorted(times) or times[0] == times[len(parts) - 1]:
+                    parts.reverse()
+            names[:] = [*parts, *(name for name in names if not self.is_rotated(name))]
+        return {current: groups[current] for current in sorted(groups, key=_pad_numbers)}
+
+
+def _get_rotation_suffix(name: str) -> str:
+    if (match := _CSV_SUFFIX.search(name)) and match[1]:
+        return match[1]
+    return match[1] if (match := _STEM_SUFFIX.search(remove_compression_suffix(name))) else ""
+
+
+def _get_distance(directory: str, other: str) -> tuple[int, int]:
+    """Return the number of directories from `directory` down and up to `other`, then those down."""
+    parts = posixpath.relpath(f"/{other}", f"/{directory}").split("/")
+    return sum(part != "." for part in parts), sum(part not in (".", "..") for part in parts)
+
+
+def _pad_numbers(text: str) -> str:
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(24), text)

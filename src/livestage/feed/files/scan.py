@@ -1,0 +1,348 @@
+"""One pass over the listed files. It first probes the changed ones, and then reads them in order."""
+
+import contextlib
+import os
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cached_property, partial
+
+from msgspec import structs
+
+from livestage.feed.files import access
+from livestage.feed.files.access import FileChangedError, ListedFile, ReadError, Signature, read_start
+from livestage.feed.files.csv_input import CsvInput
+from livestage.feed.files.identity import (
+    Decision,
+    Declarations,
+    FileIndex,
+    FileRecord,
+    Identifier,
+    Probe,
+    get_key,
+)
+from livestage.feed.files.names import (
+    Rotations,
+    get_stem,
+    is_compressed,
+    remove_compression_suffix,
+    remove_rotation_suffix,
+)
+from livestage.feed.files.scanner import FileScanner, skip_rows
+from livestage.feed.proposer.proposal import SampleFile
+from livestage.feed.schema import SchemaError, UnknownHeaderError
+from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
+from livestage.protocol.errors import InvalidInputError
+
+MAX_OPEN_SCANNERS = 16_384
+MAX_VERIFICATION_SHARE = 0.05
+"""Of the time, for comparing a growing file from its start. In between, only its tail is compared."""
+TIMESTAMP_RESOLUTION_S = 0.05
+"""A file that has changed this recently may change again without a new signature."""
+_COMPARED_BYTES = 4096
+
+
+@dataclass
+class _OpenScanner:
+    scanner: FileScanner
+    partition: str
+    signature: Signature | None = None
+    """Of the file, if all its bytes were read and verified."""
+    verification_time: float = 0.0
+    """When the next comparison from the start is due."""
+    is_verified: bool = True
+
+
+@dataclass
+class ScanHistory:
+    """What a scan passes to the next."""
+
+    index: FileIndex
+    declarations: Declarations
+    scanners: dict[str, _OpenScanner] = field(default_factory=dict)
+
+
+def list_samples(files: Mapping[str, ListedFile], should_follow: bool) -> list[SampleFile]:
+    groups = Rotations(files, True).sort_names({n: file.modification_time_ns for n, file in files.items()})
+    return [
+        SampleFile(name, partial(read_start, files[name]), not should_follow)
+        for names in groups.values()
+        for name in names
+    ]
+
+
+class Scan:
+    def __init__(
+        self,
+        source: CsvInput,
+        files: Mapping[str, ListedFile],
+        positions: Mapping[str, Position],
+        history: ScanHistory,
+        offsets: Iterable[int],
+    ) -> None:
+        """The probes also record the digests at `offsets`."""
+        self.files = files
+        self.errors: dict[str, InvalidInputError] = {}
+        """Of the files that a later scan may be able to read or identify."""
+        self._source = source
+        self._positions = positions
+        self._history = history
+        self._records = history.index.records
+        self._offsets = set(offsets)
+        self._stable_time_ns = time.time_ns() - TIMESTAMP_RESOLUTION_S * 1e9
+        self._identifier = Identifier(
+            history.index,
+            positions,
+            files,
+            history.declarations,
+            source.options.is_strict(),
+            source.schema.identity == "path",
+            source.notices.report_once,
+        )
+        self._rotations = self._identifier.rotations
+        self._groups = self._rotations.sort_names({n: f.modification_time_ns for n, f in files.items()})
+        self._headers: dict[str, tuple[str, ...] | None] = {}
+        self._default_headers: dict[str, tuple[str, ...] | None] = {}
+        self._probes: dict[str, Probe] = {}
+        self._time_table_names: set[str] = set()
+        self._unchanged_names: set[str] = set()
+        self._empty_names: set[str] = set()
+        self._cut_names: dict[str, str] = {}
+        """For a part that starts within a row, the part that has the start of that row."""
+        for current_name, names in self._groups.items():
+            header = record.header if (record := self._records.get(current_name)) else None
+            for name in names:
+                self._default_headers[name] = header
+                self._inspect_file(name)
+                header = self._headers.get(name) or header
+        self._identifier.add_holders(self._probes)
+
+    def check_partitions(self, submitted: Mapping[str, Position]) -> dict[str, bool]:
+        """See `Source.check_partitions`."""
+        statuses = {
+            partition: True for partition in self._positions if self._identifier.has_holder(partition)
+        }
+        for name, probe in self._probes.items():
+            if (partition := self._identifier.find_edited_partition(name, probe)) is not None:
+                position = submitted.get(partition, Position())
+                statuses[partition] = (probe.digests.get(position.offset) or 0) != position.digest
+        return statuses
+
+    def read_files(self) -> Iterator[Chunk]:
+        for names in sorted(self._groups.values(), key=self._time_table_names.isdisjoint):
+            for name in (name for name in names if name not in self._unchanged_names):
+                try:
+                    yield from self._read_file(name)
+                except (ReadError, SourceChangedError) as error:
+                    self.errors[name] = error
+                except UnknownHeaderError as error:
+                    self._add_header(name, error)
+                    self.errors[name] = FileChangedError(f"{name} has a further header")
+        self._delete_records()
+
+    def _inspect_file(self, name: str) -> None:
+        """Find the file unchanged, or continued by its open scanner, or else probe it."""
+        file, record = self.files[name], self._records.get(name)
+        self._headers[name] = record.header if record else None
+        is_declared = name in self._history.declarations.new_files
+        if record and record.signature == file.signature and not is_declared:
+            offset, digest, _ = self._positions.get(record.partition, Position())
+            if record.row_count < offset or (record.row_count, record.digest) == (offset, digest):
+                self._identifier.add_holder(name, record.partition)
+                self._unchanged_names.add(name)
+                return
+        try:
+            if (item := self._verify_scanner(name)) is not None:
+                self._identifier.add_holder(name, item.partition)
+            elif (probe := self._probe_file(name)) is not None:
+                self._probes[name] = probe
+        except (ReadError, SchemaError) as error:
+            self.errors[name] = error
+
+    def _verify_scanner(self, name: str) -> _OpenScanner | None:
+        if (item := self._history.scanners.pop(name, None)) is None or not self._is_at_position(item):
+            return None
+        if item.signature != (file := self.files[name]).signature:
+            start_time = time.monotonic()
+            item.is_verified = start_time >= item.verification_time or is_compressed(name)
+            if not item.scanner.head.offset or not item.scanner.is_start_of(file, item.is_verified):
+                return None
+            if item.is_verified:
+                item.verification_time = start_time + (time.monotonic() - start_time) / MAX_VERIFICATION_SHARE
+        self._history.scanners[name] = item
+        return item
+
+    def _is_at_position(self, item: _OpenScanner) -> bool:
+        return item.scanner.position[:2] == self._positions.get(item.partition, Position())[:2]
+
+    def _probe_file(self, name: str, extra_offset: int = 0) -> Probe | None:
+        """Return `None` if the file has no row."""
+        try:
+            return self._read_probe(name, extra_offset)
+        except UnknownHeaderError as error:
+            self._add_header(name, error)
+            return self._read_probe(name, extra_offset)
+
+    def _read_probe(self, name: str, extra_offset: int) -> Probe | None:
+        file, scanner = self.files[name], self._create_scanner(name, is_quiet=True)
+        digests: dict[int, int | None] = {}
+
+        def record_digests(chunk: Chunk) -> None:
+            if not chunk.start.offset:
+                offsets = self._identifier.list_offsets(get_key(int(chunk.digests[0])))
+                digests.update(dict.fromkeys({*offsets, *self._offsets, extra_offset}))
+                self._headers[name] = scanner.reader.header
+                self._time_table_names.update([name] * chunk.rows.is_time_table)
+            for offset in digests:
+                if 0 < (row_count := offset - chunk.start.offset) <= len(chunk):
+                    digests[offset] = chunk.get_position(row_count).digest
+
+        end = None
+        for chunk in scanner.iterate_chunks(file):
+            record_digests(chunk)
+            if scanner.head.offset and scanner.position.offset >= max(digests):
+                break
+        else:
+            end = scanner.position
+        head = scanner.head
+        # An earlier run may have read the unterminated last line.
+        if end is not None and (
+            end.offset or not scanner.has_partial_line() or self._is_last_line_complete(name)
+        ):
+            with contextlib.suppress(SchemaError):
+                for chunk in scanner.scan_last_line():
+                    record_digests(chunk)
+        if scanner.first_digest is None:
+            self._empty_names.add(name)
+            self._source.notices.report_names("found no data rows in", [name] * bool(file.signature.size))
+            return None
+        return Probe(get_key(scanner.first_digest), head, digests, end)
+
+    def _add_header(self, name: str, error: UnknownHeaderError) -> None:
+        source, schema, should_follow = self._source, self._source.schema, self._source.options.should_follow
+        if not source.extend_schema(list_samples({name: self.files[name]}, should_follow), should_follow):
+            raise FileChangedError(f"{name} has too few rows for its new header")
+        if source.schema == schema:
+            raise error
+        self._history.scanners.clear()
+
+    def _read_file(self, name: str) -> Iterator[Chunk]:
+        file, item = self.files[name], self._history.scanners.pop(name, None)
+        if item is None or not self._is_at_position(item):
+            if (decision := self._identify_file(name)) is None:
+                return
+            item = _OpenScanner(self._create_scanner(name, is_quiet=False), decision.partition)
+            if decision.skipped_count:
+                yield self._create_start_chunk(name, decision)
+        scanner, start = item.scanner, self._positions.get(item.partition, Position())
+        record = FileRecord(item.partition, header=self._headers[name], is_link=file.is_link)
+        self._records[name], error = record, FileChangedError(f"{name} was rewritten while it was read")
+        for chunk in skip_rows(self._iterate_chunks(name, item, start), start, error):
+            if not item.partition.startswith(get_key(scanner.first_digest or 0)):
+                raise error
+            self._identifier.add_holder(name, item.partition, scanner.head)
+            yield replace(chunk, partition=item.partition)
+        self._identifier.add_holder(name, item.partition)
+        is_stable = item.is_verified and file.signature.change_time_ns < self._stable_time_ns
+        item.signature = file.signature if is_stable else None
+        if scanner.has_partial_line():
+            self._source.notices.report_names("waiting for the rest of", [name] * is_stable)
+        else:
+            offset, digest, _ = scanner.position
+            self._records[name] = structs.replace(
+                record, signature=item.signature, row_count=offset, digest=digest
+            )
+        if self._source.options.should_follow and not scanner.has_ended:
+            self._history.scanners[name] = item
+            if len(self._history.scanners) > MAX_OPEN_SCANNERS:
+                del self._history.scanners[next(iter(self._history.scanners))]
+
+    def _identify_file(self, name: str) -> Decision | None:
+        """Return `None` if the file has no row."""
+        probe, error = self._probes.get(name), self.errors.pop(name, None)
+        if name in self._cut_names and (error or (probe and not self._identifier.find_match(name, probe))):
+            raise SourceChangedError(
+                f"{self._cut_names[name]} ends within a row, and {name} does not start with its header",
+                "Join both parts of the row in the first file, or delete them. If the row is complete, add a "
+                "line terminator",
+            )
+        if error is not None:
+            raise error
+        # An earlier file of this scan may have advanced a partition with the same first row.
+        if not (probe and probe.digests.keys() >= self._identifier.list_offsets(probe.key)):
+            probe = None if name in self._empty_names else self._probe_file(name)
+        if probe is None:
+            return None
+
+        def is_start_of(other_name: str) -> bool:
+            end = probe.end or Position()
+            other = self._probe_file(other_name, end.offset)
+            return other is not None and (other.digests[end.offset] or 0) == end.digest
+
+        return self._identifier.identify_file(name, probe, is_start_of)
+
+    def _create_start_chunk(self, name: str, decision: Decision) -> Chunk:
+        if (probe := self._probe_file(name, decision.skipped_count)) is None:
+            raise FileChangedError(f"{name} was rewritten while it was read")
+        digest = probe.digests[decision.skipped_count]
+        start = probe.end or Position() if digest is None else Position(decision.skipped_count, digest)
+        self._identifier.add_holder(name, decision.partition, probe.head)
+        return create_empty_chunk(decision.partition, start._replace(name=name))
+
+    def _iterate_chunks(self, name: str, item: _OpenScanner, start: Position) -> Iterator[Chunk]:
+        file, scanner, options = self.files[name], item.scanner, self._source.options
+        if item.signature != file.signature:
+            yield from scanner.iterate_chunks(file, should_sync=options.is_stream)
+        if not scanner.has_partial_line():
+            yield from scanner.scan_last_line() if is_compressed(name) or not options.should_follow else ()
+        elif scanner.position.offset + 1 == start.offset or self._is_last_line_complete(name):
+            try:
+                yield from scanner.scan_last_line()
+            except SchemaError as error:
+                if is_compressed(name) or not options.is_stream:
+                    raise
+                self._source.notices.report_once(f"the unterminated last line is left for later: {error}")
+
+    def _is_last_line_complete(self, name: str) -> bool:
+        """Decide it for an unterminated line. `copytruncate` can cut a row, and leaves no header behind."""
+        file, names = self.files[name], self._groups[self._rotations.get_current_name(name)]
+        uncompressed_name = remove_compression_suffix(name)
+        later_names = [
+            n for n in names[names.index(name) :] if remove_compression_suffix(n) != uncompressed_name
+        ]
+        if later_names:
+            start, next_start = (read_start(self.files[n], _COMPARED_BYTES) for n in (name, later_names[0]))
+            if next_start.startswith(start) or start.startswith(next_start):
+                return False
+            if start.splitlines()[0] != next_start.splitlines()[0]:
+                self._cut_names[later_names[0]] = name
+                return False
+        if is_compressed(name):
+            return True
+        if self._source.options.should_follow or not access.wait_until_settled(file):
+            return False
+        return os.path.realpath(file.path) not in self._written_paths
+
+    @cached_property
+    def _written_paths(self) -> set[str]:
+        return access.list_written_paths()
+
+    def _create_scanner(self, name: str, is_quiet: bool) -> FileScanner:
+        reader = self._source.create_reader(name, is_quiet, self._default_headers[name])
+        is_part = remove_rotation_suffix(name) != remove_compression_suffix(name)
+        return FileScanner(reader, get_stem(self._rotations.get_current_name(name) if is_part else name))
+
+    def _delete_records(self) -> None:
+        """Once a name was seen without a file, a new file may have it. A truncation alone is no such proof."""
+        unsettled_names = set(map(self._rotations.get_current_name, self.errors))
+        for name in self._empty_names.union(self._records.keys() - self.files.keys()) & self._records.keys():
+            if self._rotations.get_current_name(name) in unsettled_names:
+                continue
+            is_moved = self._identifier.has_holder((record := self._records[name]).partition)
+            if is_moved or name not in self.files:
+                del self._records[name]
+            if not (is_moved or name in self.files or record.row_count):
+                self._source.notices.report_once(f"{name} was removed before its end was read")
+        if not self.errors:
+            heads = self._history.index.heads
+            heads.update(dict.fromkeys(self._positions.keys() - heads.keys()))

@@ -1,0 +1,140 @@
+"""Turns the bytes of one file into chunks whose positions have a chained digest of the rows.
+
+The digest covers the typed values, so a file that is saved in another notation keeps it. It is stored in
+cursors: a change of `list_row_values` or of the hash needs a migration.
+"""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import xxhash
+
+from livestage.feed.csv_reader.reader import CsvReader
+from livestage.feed.files.access import FileChangedError, ListedFile, open_file
+from livestage.feed.files.names import is_compressed
+from livestage.feed.rows import Rows
+from livestage.feed.source import Chunk, Position
+
+MAX_BLOCK_BYTES = 1 << 20
+FIRST_BLOCK_BYTES = 1 << 14
+"""Blocks grow from this size, since identifying a new file needs only its first rows."""
+TAIL_BYTES = 4096
+"""Each read repeats this much, to notice a file that was rewritten since the last one."""
+
+
+def list_row_values(rows: Rows) -> list[bytes]:
+    """Return each row's values as bytes, in the order of the columns' names."""
+    numbers = [] if rows.times is None else [rows.times]
+    texts = []
+    for name in sorted(rows.table.column_names):
+        column = rows.table[name].combine_chunks()
+        if pa.types.is_string(column.type):
+            texts.append(column.cast(pa.binary()))
+        else:
+            column = column.cast(pa.int64()) if pa.types.is_timestamp(column.type) else column
+            numbers.append(column.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
+    matrix = np.column_stack([*numbers, np.zeros(len(rows))]).astype("<f8")
+    matrix[np.isnan(matrix)] = np.nan  # NaN has many encodings.
+    packed = pa.Array.from_buffers(pa.binary(matrix[0].nbytes), len(rows), [None, pa.py_buffer(matrix)])
+    joined = pc.binary_join_element_wise(packed.cast(pa.binary()), *texts, b"\xff")
+    values: list[bytes] = joined.to_pylist()
+    return values
+
+
+class RowScanner:
+    """Numbers and digests the rows of `reader`. Its chunks have no partition yet."""
+
+    def __init__(self, reader: CsvReader, stem: str) -> None:
+        self.reader = reader
+        self.position = Position()
+        self.first_digest: int | None = None
+        """After the first row."""
+        self.head = Position()
+        """After the first row that differs from the first one. Its offset is 0 while all rows are equal."""
+        self._first_row = b""
+        self._stem = stem
+
+    def scan_bytes(self, data: bytes, is_end: bool = False) -> list[Chunk]:
+        return [self._create_chunk(rows) for rows in self.reader.read_rows(data, is_end) if len(rows)]
+
+    def _create_chunk(self, rows: Rows) -> Chunk:
+        start, values = self.position, list_row_values(rows)
+        digest = start.digest
+        digests = [digest := xxhash.xxh3_64_intdigest(row, digest) for row in values]
+        offsets = np.arange(start.offset + 1, start.offset + len(rows) + 1)
+        chunk = Chunk("", start, replace(rows, stem=self._stem), offsets, np.array(digests, np.uint64))
+        if self.first_digest is None:
+            self.first_digest, self._first_row = digests[0], values[0]
+        if not self.head.offset:
+            indices = (index for index, row in enumerate(values) if row != self._first_row)
+            if (index := next(indices, None)) is not None:
+                self.head = chunk.get_position(index + 1)
+        self.position = chunk.get_position()
+        return chunk
+
+
+class FileScanner(RowScanner):
+    """Continues a file after the bytes that it has read."""
+
+    def __init__(self, reader: CsvReader, stem: str) -> None:
+        super().__init__(reader, stem)
+        self.has_ended = False
+        """The reader has taken the end of the file for the end of a line, and cannot continue."""
+        self._is_last_line_invalid = False
+        self._offset = 0
+        self._tail = b""
+        self._hasher = xxhash.xxh3_64()
+
+    def iterate_chunks(self, file: ListedFile, should_sync: bool = False) -> Iterator[Chunk]:
+        """Stop at the listed size, which keeps one file from starving the others. Raises `ReadError`."""
+        is_plain = not is_compressed(file.name)
+        with open_file(file) as opened:
+            repeated = self._tail
+            while not is_plain or self._offset < file.signature.size:
+                size = min(MAX_BLOCK_BYTES, FIRST_BLOCK_BYTES + 4 * self._offset)
+                size = min(size, file.signature.size - self._offset) if is_plain else size
+                data = opened.read_bytes(self._offset - len(repeated), len(repeated) + size)
+                if not data.startswith(repeated) or (is_plain and len(data) < len(repeated) + size):
+                    raise FileChangedError(f"{file.path} was rewritten while it was read")
+                if not (data := data[len(repeated) :]):
+                    return
+                if should_sync:
+                    opened.sync_file()
+                self._offset += len(data)
+                self._tail = (self._tail + data)[-TAIL_BYTES:]
+                self._hasher.update(data)
+                # Seeking backward would decompress a file from its start.
+                repeated = self._tail if is_plain else b""
+                yield from self.scan_bytes(data)
+
+    def scan_last_line(self) -> list[Chunk]:
+        self.has_ended = self._is_last_line_invalid = True
+        chunks = self.scan_bytes(b"", is_end=True)
+        self._is_last_line_invalid = False
+        return chunks
+
+    def has_partial_line(self) -> bool:
+        return self._is_last_line_invalid if self.has_ended else self.reader.has_partial_line()
+
+    def is_start_of(self, file: ListedFile, should_read_all: bool) -> bool:
+        """Whether `file` starts with the bytes that were read, or only has their last ones in their place."""
+        with open_file(file) as opened:
+            if not should_read_all:
+                return opened.read_bytes(self._offset - len(self._tail), len(self._tail)) == self._tail
+            hasher = xxhash.xxh3_64()
+            for offset in range(0, self._offset, MAX_BLOCK_BYTES):
+                hasher.update(opened.read_bytes(offset, min(MAX_BLOCK_BYTES, self._offset - offset)))
+            return hasher.digest() == self._hasher.digest()
+
+
+def skip_rows(chunks: Iterator[Chunk], start: Position, error: Exception) -> Iterator[Chunk]:
+    """Yield the rows after `start`. Raise `error` if the rows before it have another digest."""
+    for chunk in chunks:
+        count = start.offset - chunk.start.offset
+        if 0 < count <= len(chunk) and chunk.get_position(count).digest != start.digest:
+            raise error
+        if count < len(chunk):
+            yield chunk.slice_rows(max(0, count))

@@ -1,0 +1,128 @@
+"""The batches of a user's model: consecutive rows go to its `build_batch`, each row once."""
+
+import bisect
+import itertools
+import warnings
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any, Self
+
+import numpy as np
+
+from livestage.feed.batcher import Batcher
+from livestage.feed.notices import Notices
+from livestage.feed.rows import Rows
+from livestage.feed.schema import normalize_name
+from livestage.feed.source import Source, iterate_all_rows
+from livestage.protocol.batches import encode_batch
+from livestage.protocol.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from livestage.compute.model import PipelineModel
+
+
+class RowList:
+    """All rows of a source, which are addressed by their index."""
+
+    def __init__(self, parts: Sequence[Rows]) -> None:
+        self._parts = parts
+        *self._offsets, self.row_count = itertools.accumulate(map(len, parts), initial=0)
+
+    def select_rows(self, start: int, stop: int) -> list[Rows]:
+        offsets = self._offsets
+        indices = range(bisect.bisect_right(offsets, start) - 1, bisect.bisect_left(offsets, stop))
+        return [self._parts[i][max(0, start - offsets[i]) : stop - offsets[i]] for i in indices]
+
+
+class RowBatcher(Batcher):
+    def __init__(self, model: "PipelineModel", rows_per_batch: int | None, notices: Notices) -> None:
+        example = model.create_example_batch()
+        super().__init__(rows_per_batch or len(next(iter(example.values()))), notices)
+        self.may_columns_differ = False
+        """The job had another model earlier, whose files may have other columns."""
+        self.column_orders: list[tuple[str, ...]] = []
+        """Files with the same columns get the order of the first, since `build_batch` may index them."""
+        self._model = model
+        self._tensor_names = {normalize_name(name): name for name in example}
+
+    def copy_model(self, other: Self) -> None:
+        self._model, self._tensor_names, self.may_columns_differ = other._model, other._tensor_names, True
+
+    def check_columns(self, rows: Rows) -> tuple[str, ...]:
+        """Return the order of the columns. One batch can span files, so all must agree with the first."""
+        names, orders = tuple(rows.table.column_names), self.column_orders
+        if (order := next((item for item in orders if set(item) == set(names)), None)) is not None:
+            return order
+        if orders and not self.may_columns_differ:
+            raise InvalidInputError(
+                f"{rows.source_name}: the columns are {sorted(names)}, but the first file's are "
+                f'{sorted(orders[0])}. Set `columns.NAME = "ignore"` in the --schema file for the others'
+            )
+        orders.append(names)
+        return names
+
+    def build_batch(self, parts: Sequence[Rows]) -> bytes:
+        import pandas as pd  # It takes 0.3 s, and the forecaster's feed does not need it.
+
+        columns: dict[str, Any] = {}
+        orders = [self.check_columns(rows) for rows in parts]
+        for name in dict.fromkeys(itertools.chain.from_iterable(orders)):
+            if any(name not in order for order in orders):
+                self.notices.report_names(
+                    "columns that a batch omits, as one of its files lacks them", [name]
+                )
+                continue
+            values = np.concatenate([rows.table[name].to_numpy() for rows in parts])
+            is_time = values.dtype.kind == "M"
+            columns[self._tensor_names.get(name, name)] = (
+                pd.to_datetime(values, utc=True) if is_time else values
+            )
+        frame = pd.DataFrame(columns)
+        try:
+            with warnings.catch_warnings():
+                # NumPy turns a missing value into an arbitrary integer, with only a warning.
+                warnings.filterwarnings("error", "invalid value encountered in cast")
+                return encode_batch(self._model.build_batch(frame))
+        except Exception as error:
+            raise InvalidInputError(
+                f"{parts[0].source_name}, the {len(frame)} rows from line {parts[0].line_numbers[0]}: "
+                f"build_batch raised {error!r}. It received the columns {dict(frame.dtypes.astype(str))}"
+            ) from error
+
+    def are_rows_valid(self, parts: Sequence[Rows]) -> bool:
+        """The rows are repeated up to a full batch, since `build_batch` may depend on their number."""
+        repeated = RowList([*parts] * -(-self.rows_per_batch // sum(map(len, parts))))
+        try:
+            self.build_batch(repeated.select_rows(0, self.rows_per_batch))
+        except InvalidInputError:
+            return False
+        return True
+
+    def check_row_count(self, source_name: str, row_count: int) -> None:
+        if row_count < self.rows_per_batch:
+            raise InvalidInputError(
+                f"{source_name} has {row_count} data rows, and --rows-per-batch is {self.rows_per_batch}"
+            )
+
+    def load_rows(self, source: Source) -> RowList:
+        for rows in (parts := list(iterate_all_rows(source))):
+            self.check_columns(rows)
+        return RowList(parts)
+
+    def build_validation_batches(
+        self, source: Source, train_fraction: float, max_count: int | None
+    ) -> list[bytes]:
+        """The last batch can have fewer rows, if the model's `build_batch` accepts them."""
+        rows, batches = self.load_rows(source), list[bytes]()
+        if not (starts := range(int(train_fraction * rows.row_count), rows.row_count, self.rows_per_batch)):
+            raise InvalidInputError(f"{source.name} has no data rows")
+        for start in starts[:max_count]:
+            stop = min(start + self.rows_per_batch, rows.row_count)
+            try:
+                batches.append(self.build_batch(rows.select_rows(start, stop)))
+            except InvalidInputError as error:
+                if not batches or stop - start == self.rows_per_batch:
+                    raise
+                self.notices.report_once(
+                    f"the last {stop - start} rows fill no batch, and are not validated: {error}"
+                )
+        return batches
