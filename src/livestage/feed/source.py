@@ -48,6 +48,7 @@ class Chunk:
     partition: str
     """Short, since it is part of the cursor."""
     start: Position
+    """The end of the previous chunk, or `Position()` in the first."""
     rows: Rows
     offsets: NDArray[np.int64]
     digests: NDArray[np.uint64]
@@ -61,6 +62,11 @@ class Chunk:
         if (index := (len(self) if row_count is None else row_count) - 1) < 0:
             return self.start
         return Position(int(self.offsets[index]), int(self.digests[index]), self.rows.source_name)
+
+    def count_rows_before(self, position: Position) -> int | None:
+        """Return `None` if `position` is not in this chunk or at one of its ends."""
+        row_count = int(self.offsets.searchsorted(position.offset, "right"))
+        return row_count if self.get_position(row_count)[:2] == position[:2] else None
 
     def slice_rows(self, start: int, stop: int | None = None) -> "Chunk":
         indices = slice(start, stop)
@@ -81,6 +87,9 @@ class Source(Protocol):
     schema: Schema
     """Of all chunks so far. The source may add keys to it while it reads, and changes none."""
 
+    def prepare_schema(self) -> None:
+        """Complete `schema`. It precedes the other calls, and may wait for the first rows."""
+
     def check_partitions(
         self, submitted: Mapping[str, Position], read: Mapping[str, Position]
     ) -> Mapping[str, bool]:
@@ -100,6 +109,7 @@ class Source(Protocol):
 def iterate_all_rows(source: Source) -> Iterator[Rows]:
     """Read `source` from its start. Its `schema` is complete only afterwards."""
     positions: dict[str, Position] = {}
+    source.prepare_schema()
     for chunk in source.read_chunks(positions):
         if chunk is not None:
             positions[chunk.partition] = chunk.get_position()

@@ -3,7 +3,7 @@
 import itertools
 import math
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from livestage.feed.files.access import FileChangedError, ListedFile, list_files
@@ -33,44 +33,35 @@ class FileSource(CsvInput):
         self._history = ScanHistory(index, options.declarations)
         self._doubt_times: dict[str, float] = {}
 
+    def prepare_schema(self) -> None:
+        should_follow = self.options.should_follow
+        while not self.is_schema_proposed:
+            if not self.extend_schema(list_samples(self._list_files(), should_follow), should_follow):
+                time.sleep(POLL_INTERVAL_S)
+
     def check_partitions(
         self, submitted: Mapping[str, Position], read: Mapping[str, Position]
     ) -> Mapping[str, bool]:
-        offsets = [
-            position.offset for partition, position in submitted.items() if read[partition] != position
-        ]
-        scan = self._start_scan(read, offsets, can_wait=True)
-        return scan.check_partitions(submitted) if scan else {}
+        offsets = [position.offset for key, position in submitted.items() if read.get(key) != position]
+        history = ScanHistory(self._history.index, self._history.declarations)
+        return Scan(self, self._list_files(), read, history, offsets).check_partitions(submitted)
 
     def read_chunks(self, positions: Mapping[str, Position]) -> Iterator[Chunk | None]:
-        should_follow = self.options.should_follow
         for scan_count in itertools.count(1):
             start_time = time.monotonic()
-            scan = self._start_scan(positions, (), should_follow)
+            scan = Scan(self, self._list_files(), positions, self._history, ())
             interval_s = min(max(POLL_INTERVAL_S, time.monotonic() - start_time), MAX_POLL_INTERVAL_S)
-            if scan is not None:
-                yield from scan.read_files()
-                if not scan.errors:
-                    self._history.declarations = self._history.declarations.select_lasting()
-                if should_follow:
-                    self._wait_for_errors(scan.errors)
-                elif not scan.errors:
-                    return
-                elif scan_count == MAX_SCAN_COUNT or not self._has_raced(scan):
-                    raise next(iter(scan.errors.values()))
-            if should_follow:
+            yield from scan.read_files()
+            if not scan.errors:
+                self._history.declarations = self._history.declarations.select_lasting()
+            if self.options.should_follow:
+                self._wait_for_errors(scan.errors)
                 yield None
                 time.sleep(interval_s)
-
-    def _start_scan(
-        self, positions: Mapping[str, Position], offsets: Iterable[int], can_wait: bool
-    ) -> Scan | None:
-        """Return `None` if the files have too few rows for a schema."""
-        files = self._list_files()
-        if not self.is_schema_proposed:
-            if not self.extend_schema(list_samples(files, self.options.should_follow), can_wait):
-                return None
-        return Scan(self, files, positions, self._history, offsets)
+            elif not scan.errors:
+                return
+            elif scan_count == MAX_SCAN_COUNT or not self._has_raced(scan):
+                raise next(iter(scan.errors.values()))
 
     def _list_files(self) -> dict[str, ListedFile]:
         return list_files(self._path, self.notices)

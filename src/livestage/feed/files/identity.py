@@ -14,6 +14,7 @@ import glob
 import itertools
 from collections.abc import Callable, Collection, Mapping, MutableMapping
 from dataclasses import dataclass, field
+from posixpath import basename
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -119,7 +120,7 @@ class Identifier:
         self._earlier_names: dict[str, list[str]] = {}
         for name, partition in self._earlier.items():
             self._earlier_names.setdefault(partition, []).append(name)
-        self.rotations = Rotations([*names, *self._earlier], has_stem_suffixes=is_strict)
+        self.rotations = Rotations([*names, *self._earlier], )
         self._holders: dict[str, list[str]] = {}
         """The listed files that have each partition's rows."""
         self._kept: set[str] = set()
@@ -204,8 +205,9 @@ class Identifier:
     def _identify_match(self, name: str, probe: Probe, partition: str) -> Decision:
         holders = self._holders.get(partition, [name])
         if name == holders[0]:
-            if not self._has_head(partition) and self._is_strict and not self._is_related(name, partition):
-                self._report_copy(name, self._positions[partition].name)
+            earlier_name = self._positions[partition].name
+            if not self._is_related(name, partition) and basename(name) != basename(earlier_name):
+                self._report(f"{name} starts with the rows of {earlier_name}, and is read as that file")
             return Decision(partition)
         if name in self._declarations.new_files:
             return self._create_decision(probe)
@@ -269,7 +271,7 @@ class Identifier:
         return self.rotations.get_current_name(name) in map(self.rotations.get_current_name, names)
 
     def _has_disappeared(self, partition: str) -> bool:
-        return partition in self._earlier_names and partition not in self._kept
+        return self._is_strict and partition in self._earlier_names and partition not in self._kept
 
     def _find_replaced_name(self, name: str) -> str | None:
         """Return the earlier name, if any, whose rows no file has, and which may have become `name`."""

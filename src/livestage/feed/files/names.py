@@ -39,11 +39,10 @@ def remove_rotation_suffix(name: str) -> str:
 class Rotations:
     """Assigns each rotated part to the current file with its name in the nearest directory.
 
-    With `has_stem_suffixes`, `a.1.csv` is a part of `a.csv`, if that exists and it has no parts of its own.
+    `a.1.csv` is a part of `a.csv` if that exists, and if it has no parts of its own, as `10.0.0.1.csv` may.
     """
 
-    def __init__(self, names: Iterable[str], has_stem_suffixes: bool) -> None:
-        self._has_stem_suffixes = has_stem_suffixes
+    def __init__(self, names: Iterable[str]) -> None:
         self._directories: dict[str, list[str]] = {}
         """Of the current files, by base name."""
         self._rotated_bases: set[str] = set()
@@ -60,7 +59,7 @@ class Rotations:
         if current == remove_compression_suffix(name):
             shorter = _STEM_SUFFIX.sub("", base)
             is_part = shorter != base and shorter in self._directories and base not in self._rotated_bases
-            if not (self._has_stem_suffixes and is_part):
+            if not is_part:
                 return current
             base = shorter
         candidates = self._directories.get(base, [directory])

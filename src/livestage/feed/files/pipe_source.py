@@ -1,5 +1,6 @@
-"""The source of a pipe. It is read once, so after a restart it must repeat from its start, or be declared new."""
+"""The source of a pipe. After a restart it must repeat from its start, or be declared new."""
 
+import itertools
 import os
 import select
 import time
@@ -12,7 +13,7 @@ from livestage.feed.files.names import get_stem
 from livestage.feed.files.scanner import MAX_BLOCK_BYTES, RowScanner, skip_rows
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.proposal import MAX_SAMPLE_BYTES, SampleFile
-from livestage.feed.schema import Schema
+from livestage.feed.schema import Schema, UnknownHeaderError
 from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
 
 SAMPLE_TIME_S = 2.0
@@ -29,6 +30,13 @@ class PipeSource(CsvInput):
         self._poller.register(descriptor, select.POLLIN)
         self._sample = bytearray()
         self._has_ended = False
+        self._chunks = self._iterate_chunks()
+        self._last_chunks: list[Chunk] = []
+        self._key = ""
+
+    def prepare_schema(self) -> None:
+        while not self.is_schema_proposed:
+            self._extend_from_sample()
 
     def check_partitions(
         self, submitted: Mapping[str, Position], read: Mapping[str, Position]
@@ -37,26 +45,27 @@ class PipeSource(CsvInput):
         return {} if partition is None else {partition: False}
 
     def read_chunks(self, positions: Mapping[str, Position]) -> Iterator[Chunk | None]:
-        scanner = self._create_scanner()
-        chunks = self._iterate_chunks(scanner)
+        """A further call continues within the last chunk of this one."""
         partition = self._find_repeated_partition(positions)
-        if partition is not None:
-            start = positions[partition]
-            error = SourceChangedError(
-                f"{self.name} does not start with the {start.offset} rows that were read from it",
-                f"Repeat them, or pass --continue-file {self.name} to skip that many rows, or --new-file "
-                f"{self.name} to feed all its rows",
-            )
-            if self.options.declarations.is_continued(self.name):
-                partition, chunks = None, _declare_start(chunks, start.offset)
-            else:
-                chunks = skip_rows(chunks, start, error)
+        start = Position() if partition is None else positions[partition]
+        error = SourceChangedError(
+            f"{self.name} does not start with the {start.offset or 'last'} rows that were read from it",
+            f"Repeat them, or pass --continue-file {self.name} to skip that many rows, or --new-file "
+            f"{self.name} to feed all its rows",
+        )
+        chunks: Iterator[Chunk] = itertools.chain(list(self._last_chunks), self._chunks)
+        if self.options.declarations.is_continued(self.name):
+            partition, chunks = None, _declare_start(chunks, start.offset)
+        else:
+            chunks = skip_rows(chunks, start, error)
         for chunk in chunks:
-            partition = partition or create_partition(get_key(scanner.first_digest or 0), positions)
+            partition = partition or create_partition(self._key, positions)
+            if not partition.startswith(self._key):
+                raise error
             yield replace(chunk, partition=partition)
             if not self._poller.poll(0):
                 yield None
-        if partition is not None and scanner.position.offset < positions[partition].offset:
+        if sum(chunk.get_position().offset for chunk in self._last_chunks) < start.offset:
             raise error
 
     def read_sample(self) -> SampleFile:
@@ -76,18 +85,35 @@ class PipeSource(CsvInput):
         is_repeated = self.options.is_strict() and not self.options.declarations.is_new(self.name)
         return next(reversed(list(positions)), None) if is_repeated else None
 
-    def _create_scanner(self) -> RowScanner:
-        """The sample may have a header that a stored schema lacks."""
-        while True:
-            sample = self.read_sample()
-            can_wait = not self._has_ended and len(self._sample) < MAX_SAMPLE_BYTES
-            if self.extend_schema([sample], can_wait):
-                return RowScanner(self.create_reader(self.name), get_stem(self.name))
+    def _extend_from_sample(self) -> None:
+        sample = self.read_sample()
+        self.extend_schema([sample], can_wait=not self._has_ended and len(self._sample) < MAX_SAMPLE_BYTES)
 
-    def _iterate_chunks(self, scanner: RowScanner) -> Iterator[Chunk]:
-        for offset in range(0, len(self._sample), MAX_BLOCK_BYTES):
-            yield from scanner.scan_bytes(bytes(self._sample[offset : offset + MAX_BLOCK_BYTES]))
+    def _scan_sample(self) -> tuple[RowScanner, list[Chunk]]:
+        """The pipe may have a header that a stored schema lacks."""
+        while True:
+            scanner = RowScanner(self.create_reader(self.name), get_stem(self.name))
+            try:
+                is_end = self._has_ended and not self.options.should_follow
+                chunks = scanner.scan_bytes(bytes(self._sample), is_end)
+            except UnknownHeaderError:
+                schema, self.is_schema_proposed = self.schema, False
+                self.prepare_schema()
+                if self.schema == schema:
+                    raise
+            else:
+                if chunks or self._has_ended:
+                    return scanner, chunks
+                self._sample += self._read_bytes()
+
+    def _iterate_chunks(self) -> Iterator[Chunk]:
+        scanner, chunks = self._scan_sample()
         self._sample.clear()
+        for chunk in itertools.chain(chunks, self._scan_rest(scanner)):
+            self._key, self._last_chunks = get_key(scanner.first_digest or 0), [chunk]
+            yield chunk
+
+    def _scan_rest(self, scanner: RowScanner) -> Iterator[Chunk]:
         while not self._has_ended:
             yield from scanner.scan_bytes(self._read_bytes())
         if self.options.should_follow and scanner.reader.has_partial_line():

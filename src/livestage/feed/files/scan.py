@@ -1,6 +1,5 @@
 """One pass over the listed files. It first probes the changed ones, and then reads them in order."""
 
-import contextlib
 import os
 import time
 from collections.abc import Iterable, Iterator, Mapping
@@ -63,10 +62,10 @@ class ScanHistory:
 
 
 def list_samples(files: Mapping[str, ListedFile], should_follow: bool) -> list[SampleFile]:
-    groups = Rotations(files, True).sort_names({n: file.modification_time_ns for n, file in files.items()})
+    groups = Rotations(files).sort_names({name: file.modification_time_ns for name, file in files.items()})
     return [
-        SampleFile(name, partial(read_start, files[name]), not should_follow)
-        for names in groups.values()
+        SampleFile(name, partial(read_start, files[name]), not should_follow, get_stem(current_name))
+        for current_name, names in groups.items()
         for name in names
     ]
 
@@ -125,7 +124,7 @@ class Scan:
         for name, probe in self._probes.items():
             if (partition := self._identifier.find_edited_partition(name, probe)) is not None:
                 position = submitted.get(partition, Position())
-                statuses[partition] = (probe.digests.get(position.offset) or 0) != position.digest
+                statuses[partition] = probe.digests.get(position.offset) != position.digest
         return statuses
 
     def read_files(self) -> Iterator[Chunk]:
@@ -190,7 +189,7 @@ class Scan:
         def record_digests(chunk: Chunk) -> None:
             if not chunk.start.offset:
                 offsets = self._identifier.list_offsets(get_key(int(chunk.digests[0])))
-                digests.update(dict.fromkeys({*offsets, *self._offsets, extra_offset}))
+                digests.update(dict.fromkeys({*offsets, *self._offsets, extra_offset}) | {0: 0})
                 self._headers[name] = scanner.reader.header
                 self._time_table_names.update([name] * chunk.rows.is_time_table)
             for offset in digests:
@@ -209,9 +208,12 @@ class Scan:
         if end is not None and (
             end.offset or not scanner.has_partial_line() or self._is_last_line_complete(name)
         ):
-            with contextlib.suppress(SchemaError):
+            try:
                 for chunk in scanner.scan_last_line():
                     record_digests(chunk)
+            except SchemaError as error:
+                if not end.offset and (isinstance(error, UnknownHeaderError) or not self._is_growing(name)):
+                    raise
         if scanner.first_digest is None:
             self._empty_names.add(name)
             self._source.notices.report_names("found no data rows in", [name] * bool(file.signature.size))
@@ -277,7 +279,7 @@ class Scan:
         def is_start_of(other_name: str) -> bool:
             end = probe.end or Position()
             other = self._probe_file(other_name, end.offset)
-            return other is not None and (other.digests[end.offset] or 0) == end.digest
+            return other is not None and other.digests[end.offset] == end.digest
 
         return self._identifier.identify_file(name, probe, is_start_of)
 
@@ -299,9 +301,13 @@ class Scan:
             try:
                 yield from scanner.scan_last_line()
             except SchemaError as error:
-                if is_compressed(name) or not options.is_stream:
+                if not self._is_growing(name):
                     raise
                 self._source.notices.report_once(f"the unterminated last line is left for later: {error}")
+
+    def _is_growing(self, name: str) -> bool:
+        """Whether a later run may find the rest of an invalid last line."""
+        return self._source.options.is_stream and not is_compressed(name)
 
     def _is_last_line_complete(self, name: str) -> bool:
         """Decide it for an unterminated line. `copytruncate` can cut a row, and leaves no header behind."""
@@ -329,8 +335,7 @@ class Scan:
 
     def _create_scanner(self, name: str, is_quiet: bool) -> FileScanner:
         reader = self._source.create_reader(name, is_quiet, self._default_headers[name])
-        is_part = remove_rotation_suffix(name) != remove_compression_suffix(name)
-        return FileScanner(reader, get_stem(self._rotations.get_current_name(name) if is_part else name))
+        return FileScanner(reader, get_stem(self._rotations.get_current_name(name)))
 
     def _delete_records(self) -> None:
         """Once a name was seen without a file, a new file may have it. A truncation alone is no such proof."""

@@ -1,0 +1,100 @@
+"""The cursor that each batch carries: where the feed is after it. The job stores it with the batch."""
+
+import itertools
+from collections.abc import Iterable, Mapping
+from typing import TypeVar
+
+import msgspec
+import xxhash
+from msgspec import Struct
+
+from livestage.feed.batcher import SeriesCursor
+from livestage.feed.source import Position, SourceChangedError
+from livestage.protocol.batches import MAX_CURSOR_BYTES
+
+RECENT_PARTITION_COUNT = 16
+"""A cursor has this many positions, or more if its batch has advanced more and they fit."""
+
+
+class _Cursor(Struct, frozen=True, array_like=True):
+    """The tag has the format's version."""
+
+
+class RowsCursor(_Cursor, frozen=True, tag="rows/1"):
+    digest: int = 0
+    """Of the positions in all partitions."""
+    recent: dict[str, Position] = {}
+    """The most recently advanced ones, the latest last."""
+
+
+class WindowsCursor(_Cursor, frozen=True, tag="series/1"):
+    series: SeriesCursor
+
+
+class StepsCursor(_Cursor, frozen=True, tag="steps/1"):
+    start: int
+    stop: int
+    """The batch's range of rows. It is empty for windows."""
+    model: str
+    """The job and the revision whose model built the batch."""
+    digest: int
+    """Of the batch without the cursor."""
+
+
+Cursor = RowsCursor | WindowsCursor | StepsCursor
+AnyCursor = TypeVar("AnyCursor", RowsCursor, WindowsCursor, StepsCursor)
+
+
+def encode_cursor(cursor: Cursor) -> str:
+    return msgspec.json.encode(cursor).decode()
+
+
+def decode_cursor(text: str, cursor_type: type[AnyCursor], producer: str) -> AnyCursor:
+    try:
+        return msgspec.json.decode(text, type=cursor_type)
+    except msgspec.DecodeError as error:
+        raise SourceChangedError(
+            f"the last batch of producer {producer!r} has the cursor {text[:40]!r}, which is from another "
+            "program, another kind of model, or a run that differs in --steps"
+        ) from error
+
+
+class PositionTable:
+    """The position after the submitted rows in every partition, of which a cursor has the recent ones.
+
+    The state file has the others. The cursor's digest proves that the two belong together.
+    """
+
+    def __init__(self, items: Iterable[tuple[str, Position]] = (), unstored: Iterable[str] = ()) -> None:
+        """Later `items` replace earlier ones. The positions of `unstored` are only in the last cursor."""
+        self.positions: dict[str, Position] = {}
+        """The most recently advanced last."""
+        self.digest = 0
+        self._changed: set[str] = set()
+        for partition, position in items:
+            self.set_position(partition, position)
+        self._changed, self._unstored = set(), set(unstored)
+
+    def set_position(self, partition: str, position: Position) -> None:
+        if (earlier := self.positions.pop(partition, None)) is not None:
+            self.digest ^= _compute_digest(partition, earlier)
+        self.positions[partition] = position
+        self.digest ^= _compute_digest(partition, position)
+        self._changed.add(partition)
+
+    def create_cursor(self) -> tuple[RowsCursor, Mapping[str, Position]]:
+        """Also return the positions that must be stored before the cursor is submitted."""
+        count = max(RECENT_PARTITION_COUNT, len(self._changed))
+        size, recent = len(encode_cursor(RowsCursor(self.digest))), dict[str, Position]()
+        for partition in itertools.islice(reversed(self.positions), count):
+            position = self.positions[partition]
+            if (size := size + len(msgspec.json.encode({partition: position}))) > MAX_CURSOR_BYTES:
+                break
+            recent[partition] = position
+        evicted = {key: self.positions[key] for key in sorted((self._unstored | self._changed) - recent.keys())}
+        self._changed, self._unstored = set(), set(recent)
+        return RowsCursor(self.digest, dict(reversed(recent.items()))), evicted
+
+
+def _compute_digest(partition: str, position: Position) -> int:
+    return xxhash.xxh3_64_intdigest(f"{partition} {position.offset} {position.digest}".encode())

@@ -1,0 +1,156 @@
+"""The stream of a model that takes rows. Each row is in exactly one batch, which the cursor proves."""
+
+import itertools
+from collections import deque
+from functools import partial
+
+from livestage.feed.cursors import PositionTable, RowsCursor, decode_cursor
+from livestage.feed.model_updates import ModelCodeError
+from livestage.feed.row_batcher import RowBatcher
+from livestage.feed.source import Chunk, Position, Source, SourceChangedError
+from livestage.feed.state import FeedState
+from livestage.feed.stream import ResumeOptions, Stream
+from livestage.feed.submission import Submitter
+from livestage.protocol.errors import InvalidInputError
+
+
+class RowStream(Stream):
+    batcher: RowBatcher
+
+    def __init__(
+        self, source: Source, batcher: RowBatcher, submitter: Submitter, state: FeedState, options: ResumeOptions
+    ) -> None:
+        super().__init__(source, submitter, state, batcher.notices, options)
+        self.batcher = batcher
+        self._table = PositionTable()
+        self._queue: deque[tuple[int, Chunk]] = deque()
+        """The rows that no batch has, with the id of their stored chunk."""
+        self._queued_count = 0
+        self._obsolete_ids: list[int] = []
+        """Of stored chunks that the source replaces. They stay until it has accepted its input."""
+
+    def get_waiting_row_count(self) -> int:
+        return self._queued_count
+
+    def check_usable(self) -> None:
+        if not self._submitter.progress.last_sequence:
+            self.batcher.check_row_count(self._source.name, self._queued_count)
+
+    def _resume(self, cursor: str | None) -> None:
+        self.batcher.column_orders = self._state.properties.column_orders
+        self._table = table = self._load_table(cursor)
+        read = self._read_positions = dict(table.positions)
+        for chunk_id, chunk in self._state.read_chunks():
+            if not len(chunk):
+                self._declare_partition(chunk)
+            elif (count := chunk.count_rows_before(read.get(chunk.partition, Position()))) in (None, len(chunk)):
+                self._state.delete_chunks([chunk_id])
+            else:
+                self._queue.append((chunk_id, chunk.slice_rows(count or 0)))
+                self._advance_position(chunk)
+        if partitions := {chunk.partition for _, chunk in self._queue}:
+            statuses = self._source.check_partitions(table.positions, read)
+            discarded = self._select_discarded(partitions, statuses)
+            if discarded:
+                self._notices.report_once(f"discarded {self._rewind_partitions(discarded)} rows of removed files")
+            self._rewind_partitions({key for key in partitions if not statuses.get(key, True)})
+        self._queued_count = sum(len(chunk) for _, chunk in self._queue)
+        self._submit_queue()
+
+    def _load_table(self, text: str | None) -> PositionTable:
+        progress, state = self._submitter.progress, self._state
+        cursor = RowsCursor() if text is None else decode_cursor(text, RowsCursor, progress.producer)
+        stored, recent = list(state.read_positions(progress.last_sequence)), list(cursor.recent.items())
+        if (table := PositionTable(stored + recent, cursor.recent)).digest == cursor.digest:
+            return table
+        known = dict(stored)
+        if PositionTable(recent).digest != cursor.digest:
+            self._notices.report_once("the state file lacks positions, which are now read from the job's log")
+            for earlier in self._options.iterate_cursors():
+                known |= decode_cursor(earlier, RowsCursor, progress.producer).recent
+        for items in (recent, [*known.items(), *recent]):
+            if (table := PositionTable(items, cursor.recent)).digest == cursor.digest:
+                break
+        else:
+            if not self._options.should_forget_positions:
+                raise SourceChangedError(
+                    f"{state.path} and the job's log lack the positions in some files that were fed",
+                    "Restore the newest copy of that file. Otherwise move away all files that were fed to their "
+                    "end, and pass --forget-positions",
+                )
+        state.replace_positions(progress.last_sequence, table.positions)
+        return table
+
+    def _rewind_partitions(self, partitions: set[str]) -> int:
+        """Make the queued rows of `partitions` unread, and return their number."""
+        rewound = [item for item in self._queue if item[1].partition in partitions]
+        self._queue = deque(item for item in self._queue if item[1].partition not in partitions)
+        for _, chunk in reversed(rewound):
+            self._read_positions[chunk.partition] = chunk.start._replace(name=chunk.rows.source_name)
+        self._obsolete_ids += [chunk_id for chunk_id, _ in rewound]
+        return sum(len(chunk) for _, chunk in rewound)
+
+    def _declare_partition(self, chunk: Chunk) -> None:
+        """Its chunk stays stored, since a restore of the job can undo the cursor that has it."""
+        if chunk.partition not in self._table.positions:
+            self._table.set_position(chunk.partition, chunk.start)
+            self._advance_position(chunk)
+
+    def _add_chunk(self, chunk: Chunk) -> None:
+        if len(chunk):
+            self.batcher.check_columns(chunk.rows)
+        chunk_id, _ = self._state.append_chunk(chunk)
+        self._finish_pass()
+        if not len(chunk):
+            self._declare_partition(chunk)
+            return
+        self._advance_position(chunk)
+        self._queue.append((chunk_id, chunk))
+        self._queued_count += len(chunk)
+        self._submit_queue()
+
+    def _finish_pass(self) -> None:
+        self._state.delete_chunks(self._obsolete_ids)
+        self._obsolete_ids.clear()
+        self._state.commit()
+
+    def _submit_queue(self) -> None:
+        while self._queued_count >= (missing_count := self.batcher.rows_per_batch):
+            items = []
+            while missing_count:
+                chunk_id, chunk = self._queue.popleft()
+                items.append((chunk_id, chunk.slice_rows(0, missing_count)))
+                if missing_count < len(chunk):
+                    self._queue.appendleft((chunk_id, chunk.slice_rows(missing_count)))
+                missing_count -= len(items[-1][1])
+            self._submit_batch(items)
+            self._queued_count -= self.batcher.rows_per_batch
+            next_id = self._queue[0][0] if self._queue else None
+            self._state.delete_chunks(chunk_id for chunk_id, _ in items if chunk_id != next_id)
+
+    def _submit_batch(self, items: list[tuple[int, Chunk]]) -> None:
+        chunks = [chunk for _, chunk in items]
+        for chunk in chunks:
+            self._table.set_position(chunk.partition, chunk.get_position())
+        cursor, evicted = self._table.create_cursor()
+        if evicted:
+            self._state.write_positions(self._submitter.progress.last_sequence + 1, evicted)
+            self._state.commit()
+        try:
+            self._submitter.submit_next(partial(self.batcher.build_batch, [c.rows for c in chunks]), lambda _: cursor)
+        except ModelCodeError:
+            raise
+        except InvalidInputError as error:
+            stored = [(chunk_id, chunk.partition) for chunk_id, chunk in itertools.chain(items, self._queue)]
+            self._reject_rows(error, stored, self._find_invalid_partitions(chunks), {c.partition for c in chunks})
+
+    def _find_invalid_partitions(self, chunks: list[Chunk]) -> set[str]:
+        """Return those that cause the error of a batch, as far as that can be determined."""
+        if len(partitions := {chunk.partition for chunk in chunks}) == 1:
+            return partitions
+        invalid = {
+            key
+            for key in partitions
+            if not self.batcher.are_rows_valid([chunk.rows for chunk in chunks if chunk.partition == key])
+        }
+        return invalid if invalid != partitions else set()

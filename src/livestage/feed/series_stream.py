@@ -1,0 +1,107 @@
+"""The stream of a model that takes windows of series. A row that is read again adds nothing.
+
+The state file has the observations as of some chunk, and the chunks after it.
+"""
+
+from collections.abc import Iterator
+
+from livestage.feed.batcher import BatchBuilder, SeriesBatcher, SeriesCursor
+from livestage.feed.cursors import WindowsCursor, decode_cursor
+from livestage.feed.model_updates import ModelCodeError
+from livestage.feed.source import Chunk, Source
+from livestage.feed.state import FeedState
+from livestage.feed.stream import ResumeOptions, Stream
+from livestage.feed.submission import Submitter
+from livestage.protocol.errors import InvalidInputError
+
+MIN_CHUNK_BYTES = 1 << 20
+MAX_CHUNK_RATIO = 0.25
+"""The observations are written again once the chunks exceed `MIN_CHUNK_BYTES` and this share of them."""
+CHUNK_OVERHEAD_BYTES = 1 << 12
+"""Limits the number of small chunks that a restart adds."""
+
+
+class SeriesStream(Stream):
+    batcher: SeriesBatcher
+
+    def __init__(
+        self, source: Source, batcher: SeriesBatcher, submitter: Submitter, state: FeedState, options: ResumeOptions
+    ) -> None:
+        super().__init__(source, submitter, state, batcher.notices, options)
+        self.batcher = batcher
+        self._stored_chunks: list[tuple[int, str]] = []
+        self._chunk_bytes = self._series_bytes = 0
+        self._reported_row_count = 0
+
+    def get_waiting_row_count(self) -> int:
+        return self.batcher.get_waiting_row_count()
+
+    def check_usable(self) -> None:
+        self.batcher.report_unused_data()
+        if not self._submitter.progress.last_sequence:
+            self.batcher.check_usable(self._source.name)
+
+    def _resume(self, cursor: str | None) -> None:
+        state, schema, producer = self._state, self._source.schema, self._submitter.progress.producer
+        if (earlier := state.properties.schema) and not self.batcher.can_keep_state(earlier, schema):
+            self._notices.report_once("the schema has changed, so the series are read again from the source")
+            base_cursor = state.properties.base_cursor
+            state.clear_progress()
+            state.properties.base_cursor = base_cursor
+        state.properties.schema = schema
+        self._read_positions, parts = state.read_series()
+        series = SeriesCursor() if cursor is None else decode_cursor(cursor, WindowsCursor, producer).series
+        self.batcher.resume_stream(series, parts, schema)
+        # The chunks are few, since they have at most a share of the observations.
+        chunks = list(state.read_chunks())
+        if self._options.should_discard_removed:
+            chunks = self._discard_removed(chunks)
+        self._stored_chunks = [(chunk_id, chunk.partition) for chunk_id, chunk in chunks]
+        self._submit_batches(self.batcher.add_rows(None, schema))
+        for _, chunk in chunks:
+            self._add_rows(chunk)
+        if chunks:
+            self._write_series()
+
+    def _discard_removed(self, chunks: list[tuple[int, Chunk]]) -> list[tuple[int, Chunk]]:
+        positions = self._read_positions | {chunk.partition: chunk.get_position() for _, chunk in chunks}
+        existing = self._source.check_partitions({}, positions)
+        discarded = self._select_discarded({chunk.partition for _, chunk in chunks}, existing)
+        row_count = sum(len(chunk) for _, chunk in chunks if chunk.partition in discarded)
+        self._notices.report_once(f"discarded {row_count} rows of removed files")
+        self._state.delete_chunks(chunk_id for chunk_id, chunk in chunks if chunk.partition in discarded)
+        return [item for item in chunks if item[1].partition not in discarded]
+
+    def _add_chunk(self, chunk: Chunk) -> None:
+        chunk_id, size = self._state.append_chunk(chunk)
+        self._state.commit()
+        self._stored_chunks.append((chunk_id, chunk.partition))
+        self._chunk_bytes += size + CHUNK_OVERHEAD_BYTES
+        self._add_rows(chunk)
+        if self._chunk_bytes > max(MIN_CHUNK_BYTES, MAX_CHUNK_RATIO * self._series_bytes):
+            self._write_series()
+
+    def _add_rows(self, chunk: Chunk) -> None:
+        self._advance_position(chunk)
+        try:
+            self._submit_batches(self.batcher.add_rows(chunk.rows if len(chunk) else None, self._source.schema))
+        except ModelCodeError:
+            raise
+        except InvalidInputError as error:
+            self._reject_rows(error, self._stored_chunks, {chunk.partition}, set())
+
+    def _submit_batches(self, batches: Iterator[tuple[BatchBuilder, SeriesCursor]]) -> None:
+        for build_batch, series in batches:
+            cursor = WindowsCursor(series)
+            self._submitter.submit_next(build_batch, lambda _: cursor)  # noqa: B023
+
+    def _write_series(self) -> None:
+        self._series_bytes = self._state.write_series(self._read_positions, self.batcher.encode_state)
+        self._state.commit()
+        self._stored_chunks, self._chunk_bytes = [], 0
+
+    def _finish_pass(self) -> None:
+        self._state.commit()
+        if (row_count := self.batcher.get_cursor().row_count) > 2 * self._reported_row_count:
+            self._reported_row_count = row_count
+            self.batcher.report_unused_data()

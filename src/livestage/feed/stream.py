@@ -1,0 +1,93 @@
+"""Submits each batch as soon as its rows exist. What the streams of rows and of series have in common.
+
+A chunk is stored before any batch with its rows is submitted, so the deletion of its file loses none.
+"""
+
+import abc
+from collections.abc import Callable, Collection, Iterable
+from typing import NamedTuple, NoReturn
+
+from livestage.feed.batcher import Batcher
+from livestage.feed.notices import Notices
+from livestage.feed.source import Chunk, Position, Source
+from livestage.feed.state import FeedState
+from livestage.feed.submission import Submitter
+from livestage.protocol.errors import InvalidInputError
+
+
+class ResumeOptions(NamedTuple):
+    should_discard_removed: bool = False
+    should_forget_positions: bool = False
+    iterate_cursors: Callable[[], Iterable[str]] = tuple
+    """Yields the producer's cursors that the job's log still has, oldest first."""
+
+
+class Stream(abc.ABC):
+    batcher: Batcher
+
+    def __init__(
+        self, source: Source, submitter: Submitter, state: FeedState, notices: Notices, options: ResumeOptions
+    ) -> None:
+        self._source = source
+        self._submitter = submitter
+        self._state = state
+        self._notices = notices
+        self._options = options
+        self._read_positions: dict[str, Position] = {}
+        """After the stored chunks, the most recently advanced last."""
+
+    def run(self, cursor: str | None) -> None:
+        """Continue after `cursor`. Rows that complete no batch are left for the next run."""
+        self._resume(cursor)
+        for chunk in self._source.read_chunks(self._read_positions):
+            self._state.properties.schema = self._source.schema
+            if chunk is None:
+                self._finish_pass()
+            else:
+                self._add_chunk(chunk)
+        self._state.properties.schema = self._source.schema
+        self._finish_pass()
+
+    @abc.abstractmethod
+    def get_waiting_row_count(self) -> int: ...
+
+    @abc.abstractmethod
+    def check_usable(self) -> None:
+        """Call it after `run`. Raise `InvalidInputError` if the source has too little for a first batch."""
+
+    @abc.abstractmethod
+    def _resume(self, cursor: str | None) -> None:
+        """Set `_read_positions`, and submit the batches of the stored chunks."""
+
+    @abc.abstractmethod
+    def _add_chunk(self, chunk: Chunk) -> None: ...
+
+    @abc.abstractmethod
+    def _finish_pass(self) -> None:
+        """The source has no further rows for now."""
+
+    def _advance_position(self, chunk: Chunk) -> None:
+        self._read_positions.pop(chunk.partition, None)
+        self._read_positions[chunk.partition] = chunk.get_position()
+
+    def _select_discarded(self, stored: Collection[str], existing: Collection[str]) -> set[str]:
+        """Return the partitions of `stored` whose rows `--discard-removed` drops."""
+        removed = set(stored).difference(existing) if self._options.should_discard_removed else set()
+        return removed & self._state.properties.invalid_partitions or removed
+
+    def _reject_rows(
+        self, error: InvalidInputError, chunks: Iterable[tuple[int, str]], invalid: set[str], suspect: set[str]
+    ) -> NoReturn:
+        """Delete the stored rows of the `invalid` partitions that exist, so that they can be corrected.
+
+        `chunks` has the id and the partition of each stored chunk.
+        """
+        existing = self._source.check_partitions({}, self._read_positions).keys()
+        self._state.delete_chunks(chunk_id for chunk_id, key in chunks if key in invalid and key in existing)
+        self._state.properties.invalid_partitions = invalid - existing
+        self._state.commit()
+        if (invalid or suspect) <= existing:
+            raise error
+        raise InvalidInputError(
+            f"{error}. If the rows from a removed file are the cause, pass --discard-removed"
+        ) from error
