@@ -1,21 +1,34 @@
-"""The options that `feed`, `validate`, `evaluate` and `forecast` share for reading CSV files."""
+"""The options that `feed`, `schema`, `validate`, `evaluate` and `forecast` share for reading CSV files."""
 
+import enum
 import functools
 import inspect
 from collections.abc import Callable
+from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
-from livestage.feed.csv_reader.options import FILE_COLUMN, NO_COLUMN, CsvOptions, DateOrder, DecimalMark
-
-DEFAULT_CSV_OPTIONS = CsvOptions()
-TextColumnOption = Annotated[
-    list[str] | None, typer.Option(help="Own model: a column to pass as text. Repeatable.")
-]
+from livestage.feed.schema import Schema, load_schema
+from livestage.feed.schema_options import FILE_COLUMN, NO_COLUMN, create_stated_schema, override_keys
 
 
-def _create_csv_options(
+class DateOrder(enum.Enum):
+    DAY_FIRST = "dmy"
+    MONTH_FIRST = "mdy"
+    YEAR_FIRST = "ymd"
+
+
+class DecimalMark(enum.Enum):
+    POINT = "point"
+    COMMA = "comma"
+
+
+def _create_stated_schema(
+    schema_path: Annotated[
+        Path | None,
+        typer.Option("--schema", help="A TOML file with keys of the schema. Other options override them."),
+    ] = None,
     time_column: Annotated[
         str | None, typer.Option(help="Forecaster: the column of dates, Unix times or indices.")
     ] = None,
@@ -39,6 +52,9 @@ def _create_csv_options(
         bool,
         typer.Option("--merge-files", help="Forecaster: files with equal ids, or none, are one series."),
     ] = False,
+    text_column: Annotated[
+        list[str] | None, typer.Option(help="Own model: a column to pass as text. Repeatable.")
+    ] = None,
     date_order: Annotated[
         DateOrder | None, typer.Option(help="How to read a date such as 01/02/2024.")
     ] = None,
@@ -51,33 +67,35 @@ def _create_csv_options(
     header_line: Annotated[
         int | None, typer.Option(min=1, help="The line of the column names, counted from 1.")
     ] = None,
-    encoding: Annotated[str, typer.Option(help="The text encoding.")] = DEFAULT_CSV_OPTIONS.encoding,
-) -> CsvOptions:
-    return CsvOptions(
+    encoding: Annotated[str, typer.Option(help="The text encoding.")] = "utf-8",
+) -> Schema:
+    stated = create_stated_schema(
         encoding=encoding,
         header_line=header_line,
-        decimal_mark=decimal_mark,
-        date_order=date_order,
+        decimal_mark=decimal_mark and decimal_mark.value,
+        date_order=date_order and date_order.value,
         ambiguous_zone=ambiguous_zone,
         time_column=time_column,
-        id_columns=tuple(id_column or ()),
-        value_columns=tuple(value_column or ()),
-        counter_columns=tuple(counter_column or ()),
+        id_columns=id_column or (),
+        value_columns=value_column or (),
+        counter_columns=counter_column or (),
         merge_files=merge_files,
+        text_columns=text_column or (),
     )
+    return override_keys(load_schema(schema_path), stated) if schema_path else stated
 
 
 def add_csv_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Expand the `csv_options` parameter into one option per field. Typer has no option groups."""
-    csv_parameters = inspect.signature(_create_csv_options).parameters
+    """Expand the `stated_schema` parameter into one option per field. Typer has no option groups."""
+    csv_parameters = inspect.signature(_create_stated_schema).parameters
 
     @functools.wraps(command)
     def run_command(**arguments: Any) -> None:
-        csv_options = _create_csv_options(**{name: arguments.pop(name) for name in csv_parameters})
-        command(csv_options=csv_options, **arguments)
+        stated_schema = _create_stated_schema(**{name: arguments.pop(name) for name in csv_parameters})
+        command(stated_schema=stated_schema, **arguments)
 
     parameters: list[inspect.Parameter] = []
     for name, parameter in inspect.signature(command).parameters.items():
-        parameters += csv_parameters.values() if name == "csv_options" else [parameter]
+        parameters += csv_parameters.values() if name == "stated_schema" else [parameter]
     vars(run_command)["__signature__"] = inspect.Signature(parameters)
     return run_command

@@ -34,6 +34,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
     },
     "Train": {
         "feed": "Submit batches from CSV files or standard input.",
+        "schema": "Print how the feed reads a source's columns, as a file for --schema.",
         "status": "Show whether training is healthy and, if not, what to do.",
         "events": "List what happened: drains, crashes, halts, elections and stalls.",
         "trace": "Show where the time of a step goes, across all servers.",

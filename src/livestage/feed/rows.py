@@ -22,11 +22,16 @@ class Rows:
     is a timestamp in microseconds. Only the latter has nulls.
     """
     times: NDArray[np.float64] | None = None
-    """If the layout has `time_columns`: Unix times in seconds, or indices. All are finite."""
+    """If the layout has a `time_column`: Unix times in seconds, or indices. All are finite."""
+    has_dates: bool = True
+    """False if `times` are indices."""
     is_time_table: bool = False
     """`table` has only the indices that `times` belong to."""
     units: dict[str, NDArray[np.object_]] = field(default_factory=dict)
-    """For the columns of values in which a cell states a unit: the base unit of each cell, or ``."""
+    """For the columns of values whose title or cells state a unit: the base unit of each cell.
+
+    It is empty for a plain number, and `None` for 0 and for a missing value.
+    """
     stem: str = ""
     """The name that the file shares with its rotated and compressed parts. The source sets it."""
 

@@ -12,6 +12,8 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct, structs
 
+from livestage.feed.column_names import normalize_name as normalize_name
+from livestage.feed.column_names import normalize_titles
 from livestage.feed.csv_reader.zones import find_zone
 from livestage.protocol.errors import InvalidInputError
 
@@ -53,6 +55,8 @@ class Role(enum.StrEnum):
 
 
 VALUE_ROLES = frozenset({Role.VALUE, Role.GAUGE, Role.RISING_GAUGE, Role.COUNTER, Role.COUNTER32})
+INDEX_FORMAT = "index"
+NAMED_TIME_FORMATS = ("date", "dmy", "mdy", "ymd", "unix", "spreadsheet", "week", INDEX_FORMAT)
 DateOrder = Literal["dmy", "mdy", "ymd"]
 
 
@@ -62,28 +66,51 @@ class Notation(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     delimiter: Annotated[str, Meta(pattern=r"^[\t -!#-~]$")] | None = None
     header_line: Annotated[int, Meta(ge=1)] | None = None
     """Unset, the header is the first line with the names of a layout."""
-    skip_rows: Annotated[int, Meta(ge=0)] | None = None
-    """The rows directly below the header that are no data, such as units."""
     decimal: Literal[".", ","] | None = None
     """Unset, a number is valid if it has only one reading."""
-    time_columns: tuple[str, ...] | None = None
-    """A date or a number, then a clock time or an hour and a minute. Only the forecaster has them."""
-    time_formats: tuple[str, ...] | None = None
-    zone: str | None = None
-    """Of the times that state none."""
+    time_column: str | None = None
+    """Only the forecaster has one."""
+    clock_columns: tuple[str, ...] | None = None
+    """A clock time, or an hour and a minute, that complete the date in `time_column`."""
     zone_column: str | None = None
-    time_index: str | None = None
-    """Marks a time table, and names the column whose values the other files have as their time."""
+    """Empty for none."""
+    time_formats: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
+    """Each is one of `NAMED_TIME_FORMATS`, or a pattern of `strptime`."""
+    zone: str | None = None
+    """Of the times that state none. Unset, it is the one that ends the column's title, or UTC."""
+    has_time_ranges: bool | None = None
+    """Whether the `-05:00` of `04:00-05:00` ends a range, or else is a UTC offset."""
+    has_recent_times: bool | None = None
+    """Whether a time before 1973 or after 2098 is a placeholder, whose row is not used."""
+    has_text_values: bool | None = None
+    """Whether any text in a column of values is a gap. Otherwise only text without digits is."""
+    required_column: str | None = None
+    """A row in which it is filled is no summary. The default is `time_column`."""
+    summary_rows: Literal["skip", "keep"] | None = None
+    """What to do with a row that starts with a label such as `Average`, and lacks its required cell."""
 
     def __post_init__(self) -> None:
         _check_zone("zone", self.zone)
+        if unknown := [f for f in self.time_formats or () if f not in NAMED_TIME_FORMATS and "%" not in f]:
+            raise InvalidInputError(
+                f"time_formats has {unknown}, expected {list(NAMED_TIME_FORMATS)} or a pattern such as %d%m%y"
+            )
 
 
 class Layout(Notation, frozen=True, kw_only=True, omit_defaults=True):
     """The notation of the files that have one header."""
 
     header: tuple[str, ...]
-    """The normalized names, in the order of the file."""
+    """The titles. A file has this layout if its titles give the same `names`."""
+    time_index: str | None = None
+    """Marks a time table, and names the column whose values the other files have as their time."""
+
+    @property
+    def names(self) -> tuple[str, ...]:
+        return normalize_titles(self.header)
+
+    def list_time_parts(self) -> list[str]:
+        return list(filter(None, [self.time_column, *(self.clock_columns or ()), self.zone_column]))
 
 
 class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
@@ -99,6 +126,10 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
     """Further cells that are a missing value."""
     skip_lines: tuple[str, ...] = ()
     """Regular expressions. A line that contains a match is no row."""
+    has_comments: bool | None = None
+    """Whether a valid row that starts with `# ` is a comment."""
+    has_multiline_cells: bool = False
+    """Accepts a quoted cell whose lines have the form of rows."""
     on_invalid: Literal["stop", "skip"] = "stop"
     identity: Literal["content", "path"] = "content"
 
@@ -118,8 +149,6 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
     """All columns, except those that a layout names as a part of the time."""
     metrics: dict[str, Role] = {}
     """The role of each series that has this cell in its id."""
-    units: dict[str, str] = {}
-    """By column, the base unit that its cells may state."""
     layouts: tuple[Layout, ...] = ()
 
     def __post_init__(self) -> None:
@@ -133,17 +162,15 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
     def resolve_layout(self, layout: Layout) -> Layout:
         """Return `layout` with the keys that are set for all layouts."""
         values = {key: getattr(self, key) for key in Notation.__struct_fields__}
-        return structs.replace(layout, **{key: value for key, value in values.items() if value is not None})
+        if layout.time_index:
+            values |= {"time_column": None, "time_formats": None}
+        layout = structs.replace(layout, **{key: value for key, value in values.items() if value is not None})
+        return structs.replace(layout, delimiter=layout.delimiter or ",")
 
     def has_dates(self) -> bool:
         """Whether the times of the series are Unix times, directly or by a time table, and no index."""
         formats = [self.resolve_layout(layout).time_formats for layout in self.layouts]
-        return any(item not in (None, ("index",)) for item in formats)
-
-
-def normalize_name(name: str) -> str:
-    """Return a column name in snake case: `Square ID` and `square_id` are the same column."""
-    return re.sub(r"[\W_]+", "_", name.casefold()).strip("_")
+        return any(item not in (None, (INDEX_FORMAT,)) for item in formats)
 
 
 def format_setting(key: str, value: object) -> str:

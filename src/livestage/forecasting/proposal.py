@@ -13,9 +13,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import structs
 
-from livestage.feed.csv_reader.time_columns import CALENDAR_NAME
-from livestage.feed.csv_reader.times import TIME_NAME
 from livestage.feed.notices import Notices
+from livestage.feed.proposer.names import CALENDAR_NAME, TIME_NAME
 from livestage.feed.proposer.proposal import MAX_SAMPLE_BYTES, SampleRows
 from livestage.feed.schema import VALUE_ROLES, Role, SampleTooSmallError, Schema, SchemaError, format_setting
 from livestage.forecasting import hidden_ids

@@ -2,31 +2,30 @@
 
 import math
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from decimal import Decimal
+from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
 
-from livestage.feed.csv_reader.cells import (
-    ANY_TEXT,
-    CellError,
-    Column,
-    FloatArray,
-    convert_distinct_cells,
-    is_missing,
-)
-from livestage.feed.csv_reader.options import DecimalMark
+from livestage.feed.csv_reader.records import Mask, match_cells, to_numpy
 from livestage.feed.csv_reader.units import Unit, find_unit
 
-AMBIGUITY_REASON = "may have a decimal mark or a thousands separator; pass --decimal-mark point or comma"
+DECIMAL_MARKS = (".", ",")
+MISSING_CELL = (
+    "(?i)^([-\u2013\u2014?]*|"
+    r"#?n/?a|n\.a\.?|n/d|-?nan|nat|nil|null|none|\\n|missing|undefined|no ?data|"
+    r"[(<](na|nil|null|none)>|#(div/0|value|ref|num|null)!|#name\?|/0)$"
+)
+INTEGER = r"^-?\d+$"
+FLOAT = r"^-?\d+(\.\d*)?([eE][-+]?\d{1,3})?$"
 
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2019"
-_NOT_INTEGER = re.compile(r"[^0-9+-]")
-_NOT_FLOAT = re.compile(r"[^0-9.eE+-]")
 _NUMBER_WITH_SUFFIX = re.compile(r"(.*\d)(\s*)((?:[^\W\d_]|[%\u2030\u00b0$\u20ac\u00a3\u00a5])\D*)")
 _NUMBER_WITH_CURRENCY = re.compile(r"(-?)([$\u20ac\u00a3\u00a5])\s?(.+)")
-_RADIO_GENERATION = re.compile(r"[2-6](\.5|\.75)?G")
-_RADIO_GENERATION_UNIT = "radio generation"
 
 
 def _compile_number_pattern(mark: str, separator: str) -> re.Pattern[str]:
@@ -35,27 +34,35 @@ def _compile_number_pattern(mark: str, separator: str) -> re.Pattern[str]:
     return re.compile(rf"[-+\u2212]?(?:{mantissa})(?:[eE][-+]?\d+)?", re.ASCII)
 
 
-_NUMBER_PATTERNS = {
-    DecimalMark.POINT: _compile_number_pattern(".", ","),
-    DecimalMark.COMMA: _compile_number_pattern(",", "."),
-}
+_NUMBER_PATTERNS = {".": _compile_number_pattern(".", ","), ",": _compile_number_pattern(",", ".")}
 _COMMON_TRANSLATIONS = {"\u2212": "-", **dict.fromkeys(_GROUP_SEPARATORS, "")}
 _NUMBER_TRANSLATIONS = {
-    DecimalMark.POINT: str.maketrans({**_COMMON_TRANSLATIONS, ",": ""}),
-    DecimalMark.COMMA: str.maketrans({**_COMMON_TRANSLATIONS, ".": "", ",": "."}),
+    ".": str.maketrans({**_COMMON_TRANSLATIONS, ",": ""}),
+    ",": str.maketrans({**_COMMON_TRANSLATIONS, ".": "", ",": "."}),
 }
+
+
+class Numbers(NamedTuple):
+    values: NDArray[np.float64]
+    """NaN for a missing value and for an invalid cell."""
+    is_invalid: Mask
+    units: NDArray[np.object_] | None
+    """The base unit of each cell, if one states a unit."""
+
+
+def is_missing(cell: str) -> bool:
+    return re.match(MISSING_CELL, cell) is not None
+
+
+def mark_missing(cells: pa.Array, further_cells: Sequence[str]) -> Mask:
+    return match_cells(cells, MISSING_CELL) | to_numpy(pc.is_in(cells, pa.array(further_cells, pa.string())))
 
 
 def is_number(cell: str) -> bool:
     return any(pattern.fullmatch(cell) for pattern in _NUMBER_PATTERNS.values())
 
 
-def are_quantities(cells: Sequence[str]) -> bool:
-    """Cells such as 2G and 3G are quantities only beside one that cannot be a radio generation."""
-    return all(map(_split_quantity, cells)) and not all(map(_RADIO_GENERATION.fullmatch, cells))
-
-
-def _split_quantity(cell: str) -> tuple[str, Unit] | None:
+def split_quantity(cell: str) -> tuple[str, Unit] | None:
     """Return the number and the unit of `cell`. After a space, any word is a unit."""
     if is_number(cell):
         return cell, Unit("")
@@ -70,80 +77,47 @@ def _split_quantity(cell: str) -> tuple[str, Unit] | None:
     return (number, unit) if unit and is_number(number) else None
 
 
-class NumberConverter:
-    """Converts the numeric columns of one file. Each column has one base unit."""
+def list_readings(number: str, decimal: str | None, delimiter: str | None) -> dict[str, str]:
+    """Return `number` in Python's notation for each decimal mark that fits, or only for a set `decimal`."""
+    # A program that groups digits with points does not delimit with commas.
+    marks = (decimal,) if decimal else (".",) if delimiter == "," and "," not in number else DECIMAL_MARKS
+    return {
+        mark: number.translate(_NUMBER_TRANSLATIONS[mark])
+        for mark in marks
+        if _NUMBER_PATTERNS[mark].fullmatch(number)
+    }
 
-    def __init__(
-        self, can_group_with_point: bool, base_units: dict[str, str], on_word: Callable[[Column, str], None]
-    ) -> None:
-        """`on_word` receives the cells that only `Column.missing_pattern` makes a missing value."""
-        self.base_units = dict(base_units)
-        self._can_group_with_point = can_group_with_point
-        self._on_word = on_word
 
-    def convert_integers(self, column: Column, cells: Sequence[str]) -> FloatArray | None:
-        return None if _NOT_INTEGER.search("".join(cells)) else self._convert_floats(column, cells)
+def parse_numbers(
+    cells: pa.Array, decimal: str | None, delimiter: str | None, missing_cells: Sequence[str] = ()
+) -> Numbers:
+    has_point = decimal == "." or (decimal is None and delimiter == ",")
+    is_absent = np.zeros(len(cells), bool)
+    is_plain = match_cells(cells, FLOAT if has_point else INTEGER)
+    if missing_cells or not is_plain.all():
+        is_absent = mark_missing(cells, missing_cells)
+        is_plain = is_plain & ~is_absent
+    values, units = np.full(len(cells), np.nan), None
+    values[is_plain] = to_numpy(cells.filter(is_plain).cast(pa.float64()))
+    if (is_other := ~(is_plain | is_absent)).any():
+        encoded = cells.filter(is_other).dictionary_encode()
+        results = [_parse_quantity(cell, decimal, delimiter) for cell in encoded.dictionary.to_pylist()]
+        indices = to_numpy(encoded.indices)
+        values[is_other] = np.array([value for value, _ in results])[indices]
+        if any(unit for _, unit in results):
+            units = np.full(len(cells), "", object)
+            units[is_other] = np.array([unit for _, unit in results], object)[indices]
+    is_finite = np.isfinite(values)
+    return Numbers(np.where(is_finite, values, np.nan), ~(is_finite | is_absent), units)
 
-    def convert_cells(self, column: Column, cells: Sequence[str], mark: DecimalMark) -> FloatArray:
-        is_plain = mark is DecimalMark.POINT and not _NOT_FLOAT.search("".join(cells))
-        if is_plain and (values := self._convert_floats(column, cells)) is not None:
-            return values
-        return convert_distinct_cells(cells, lambda cell: self._convert_cell(column, cell, mark))
 
-    def _convert_floats(self, column: Column, cells: Sequence[str]) -> FloatArray | None:
-        """Return `None` if a cell is invalid. `_convert_cell` then finds it."""
-        try:
-            values = np.array(cells if all(cells) else [cell or "nan" for cell in cells], dtype=np.float64)
-        except ValueError:
-            return None
-        has_other_unit = (np.abs(values) > 0).any() and self.base_units.setdefault(column.name, "")
-        return None if has_other_unit or np.isinf(values).any() else values
-
-    def _convert_cell(self, column: Column, cell: str, mark: DecimalMark) -> float:
-        reason = "is not a finite number; correct it, or leave the cell empty"
-        if (quantity := _split_quantity(cell)) and not self._is_radio_generation(column, cell):
-            number, unit = quantity
-            text = self._normalize_number(cell, number, mark)
-            value = float(text)
-            if value == 0:  # Zero is the same in every unit, and is often written without one.
-                return value
-            if unit.factor != 1 and math.isfinite(value):
-                value = float(Decimal(text) * unit.factor)
-            if (base_unit := self.base_units.setdefault(column.name, unit.base)) != unit.base:
-                reason = (
-                    f"has another unit than the column's earlier values, which have {base_unit or 'none'}"
-                )
-            elif math.isfinite(value):
-                return value
-        elif is_missing(cell):
-            return math.nan
-        if column.missing_pattern is None or not column.missing_pattern.fullmatch(cell):
-            option = "--value-column for the other columns" if column.role else "--text-column"
-            raise CellError(cell, f"{reason}. If the column is not numeric, pass {option}")
-        self._on_word(column, cell)
-        return math.nan
-
-    def _is_radio_generation(self, column: Column, cell: str) -> bool:
-        """Whether the quantity `cell` is text. A column that may be text cannot have both 4G and 900M."""
-        if column.missing_pattern is None or not column.missing_pattern.fullmatch("4G"):
-            return False
-        is_generation = _RADIO_GENERATION.fullmatch(cell) is not None
-        if column.missing_pattern is ANY_TEXT or cell == "0":
-            return is_generation
-        if is_generation:
-            self.base_units.setdefault(column.name, _RADIO_GENERATION_UNIT)
-        if is_generation != (self.base_units.get(column.name) == _RADIO_GENERATION_UNIT):
-            raise CellError(
-                cell,
-                "is in a column whose cells like 3G may be quantities or radio generations; pass "
-                f"--value-column {column.name} for quantities, or --value-column for only the other columns",
-            )
-        return is_generation
-
-    def _normalize_number(self, cell: str, number: str, mark: DecimalMark) -> str:
-        is_grouped_with_point = mark is DecimalMark.COMMA and "." in number and "," not in number
-        if not _NUMBER_PATTERNS[mark].fullmatch(number) or (
-            is_grouped_with_point and not self._can_group_with_point
-        ):
-            raise CellError(cell, f"does not have the decimal {mark.value} of the other numbers")
-        return number.translate(_NUMBER_TRANSLATIONS[mark])
+def _parse_quantity(cell: str, decimal: str | None, delimiter: str | None) -> tuple[float, str]:
+    """Return the value in the base unit, or NaN unless `cell` has exactly one reading."""
+    if (quantity := split_quantity(cell)) is None:
+        return math.nan, ""
+    number, unit = quantity
+    if len(texts := set(list_readings(number, decimal, delimiter).values())) != 1:
+        return math.nan, ""
+    value = float(text := texts.pop())
+    is_scaled = unit.factor != 1 and math.isfinite(value) and value != 0
+    return float(Decimal(text) * unit.factor) if is_scaled else value, unit.base

@@ -1,259 +1,218 @@
-"""Converts cells to microseconds since 1970. A cell is a date, then an optional clock time and zone."""
+"""Converts cells to times by the `time_formats` of a layout."""
 
+import functools
 import math
 import re
 from collections.abc import Callable, Sequence
 from datetime import UTC, datetime, timedelta, tzinfo
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
 
-from livestage.feed.csv_reader.cells import CellError, Column, FloatArray, convert_distinct_cells, is_missing
-from livestage.feed.csv_reader.options import CsvOptions, DateOrder
-from livestage.feed.csv_reader.time_ambiguity import (
-    SHORT_YEAR_DATE,
-    TIME_RANGE,
-    check_day_first,
-    detect_time_ranges,
-)
-from livestage.feed.csv_reader.zones import (
-    find_minute_count,
-    find_title_zone,
-    find_zone,
-    is_ambiguous_zone,
-    is_zone,
-)
+from livestage.feed.csv_reader.dates import DATE_ORDERS, MIDNIGHT, TIME_RANGE, parse_date
+from livestage.feed.csv_reader.numbers import is_missing, parse_numbers
+from livestage.feed.csv_reader.records import Mask, match_cells, to_numpy
+from livestage.feed.csv_reader.zones import find_minute_count, find_zone, is_ambiguous_zone
+from livestage.feed.schema import INDEX_FORMAT, Layout, SchemaError, format_setting
 
-AMBIGUITY_REASON = "is a date whose order of day and month is ambiguous; pass --date-order dmy, mdy or ymd"
-CLOCK_TIME = re.compile(r"\d{1,2}:\d\d(:\d\d([.,]\d+)?)?( ?[ap]m)?", re.IGNORECASE)
-COMPACT_DATE = re.compile(
-    r"((?:19|20)\d\d)(0[1-9]|1[0-2])([0-3]\d)(?:T?([0-2]\d)([0-5]\d)?([0-5]\d)?(Z?))?", re.ASCII
-)
-FIRST_TWO_DIGIT_YEAR = 1970
-TIME_NAME = re.compile(
-    r"((id|unix|epoch|start|end|utc|local)_?)?(time_?stamp|date_?time|time|date|ts|t|epoch|slot|step)"
-    r"(_?(id|index|interval|s|sec|seconds|ms|us|ns|utc|local))?"
-)
+FloatArray = NDArray[np.float64]
+
+SECONDS_PER_DAY = 86_400
+UNIX_TIME_RANGE = (1e8, 4_070_908_800.0)
+"""1973 to 2098. Its multiples for milliseconds, microseconds and nanoseconds do not overlap."""
+SPREADSHEET_DAY_RANGE = (20_000, 80_000)
+SPREADSHEET_DAY_OF_1970 = 25_569
+PLACEHOLDER = r"^(0+(\.0*)?|-1|9{10,}|253402300799(999|000)?|0000-00-00.*)$"
+"""Stands for no time, unless the format is an index."""
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
-_MICROSECOND = timedelta(microseconds=1)
-_MONTH_NAMES = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"]
-_MONTH_NAME = rf"(?P<month>{'|'.join(_MONTH_NAMES)})[a-z]*\.?"
-_WEEKDAY = r"(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?"
-_PREFIX = r"(?:[a-z]+\.?,? )?"
-_YEAR, _MONTH, _DAY = r"(?P<year>(?:19|20)\d\d)", r"(?P<month>\d\d?)", r"(?P<day>\d\d?)(?:st|nd|rd|th)?"
-_TRAILING_YEAR = r"(?P<year>\d{4}(?!\d)|\d\d(?![\d:]))"
-_REST = r"(?P<rest>.*)"
+_ISO_TIME = r"^\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d{1,6})?)?)?$"
+_DATE_FORMATS = ("date", *DATE_ORDERS)
 
 
-def _compile_patterns(*patterns: str) -> list[re.Pattern[str]]:
-    return [re.compile(pattern, re.IGNORECASE | re.ASCII) for pattern in patterns]
+class TimeNotation(NamedTuple):
+    layout: Layout
+    zone: str
+    """Of the cells that state none."""
+    ambiguous_zone: str | None = None
 
 
-_UNORDERED_DATE = re.compile(r"(\d\d?)([-/.])(\d\d?)\2(\d{4}|\d\d)(?![\d.])(.*)", re.ASCII)
-_COMMON_DATES = _compile_patterns(
-    rf"(?P<year>\d{{4}})[-/.]{_MONTH}[-/.]{_DAY}(?!\d){_REST}",
-    rf"{_PREFIX}{_DAY}[-. ]+{_MONTH_NAME}[-, ]+{_TRAILING_YEAR}{_REST}",
-    rf"{_PREFIX}{_MONTH_NAME} {_DAY}[-, ]+{_TRAILING_YEAR}{_REST}",
-)
-_OTHER_DATES = _compile_patterns(
-    rf"(?:{_WEEKDAY},? )?{_YEAR}(?P<separator>[-/_: ]|\. ?){_MONTH}(?P=separator){_DAY}(?!\d){_REST}",
-    rf"{_PREFIX}{_YEAR}[-/_., ]*{_MONTH_NAME}[-/_ ]*{_DAY}(?![\d:]){_REST}",
-    rf"{_YEAR}[\u5e74\ub144] ?{_MONTH}[\u6708\uc6d4] ?{_DAY}[\u65e5\uc77c]{_REST}",
-    rf"{_YEAR}(?P<month>\d\d)(?P<day>\d\d){_REST}",
-    rf"{_DAY}/?{_MONTH_NAME}/?{_YEAR}{_REST}",
-    rf"{_PREFIX}{_MONTH_NAME}[-/ ]+{_DAY}[-/, ]+{_YEAR}{_REST}",
-    rf"{_PREFIX}{_MONTH_NAME} +{_DAY}(?P<rest> \d\d?:.*) {_YEAR}",
-)
-"""Identifiers can start like these, so they mark a column of dates only if the whole cell is valid."""
-_CLOCK_AND_ZONE = re.compile(
-    rf"\.?(?:,? \(?{_WEEKDAY}\)?)?"
-    r"(?:(?:[-T_:,@\s]|at)*(?P<hour>\d\d?)"
-    r"(?:(?P<separator>[-:._h ]?)(?P<minute>\d\d|(?<=[: ])\d)"
-    r"(?:(?:(?P=separator)|m)(?P<second>\d\d|(?<=:)\d)(?:[.,](?P<fraction>\d+))?s?)?|h)?"
-    r"(?:\s?(?P<half>[ap])\.?m\b\.?)?"
-    r"(?: [-\u2013] (?:[-/.\d]{8,10} )?\d\d?:\d\d(?::\d\d)?(?: ?[ap]m)?)?)?"  # The end of a time range.
-    rf"(?:,? {_WEEKDAY})?\s*(?P<zone>.*)",
-    re.IGNORECASE | re.DOTALL,
-)
-_ISO_COLUMN = re.compile(r"(?:\d{4}-\d\d-\d\d(?:[T ]\d\d:\d\d(?::\d\d(?:\.\d{1,9})?)?Z?)?\n)*+", re.ASCII)
-_DECIMAL_NUMBER = re.compile(r"\d+([.,]\d*)?")
+def join_time_cells(dates: pa.Array, clocks: Sequence[pa.Array], zones: pa.Array | None) -> pa.Array:
+    """Return one cell for each row. A date with a clock time other than midnight keeps it."""
+    if clocks:
+        days = pc.replace_substring_regex(dates, MIDNIGHT.pattern, "")
+        # A number such as 0930 may have lost its leading zero.
+        clock = pc.replace_substring_regex(clocks[0], r"^(\d{3}|\d{5})$", r"0\1")
+        joined = pc.binary_join_element_wise(days, clock, *clocks[1:], " ")
+        dates = pc.if_else(match_cells(days, ":|^$") | match_cells(clock, "^$"), dates, joined)
+    if zones is not None:
+        joined = pc.binary_join_element_wise(dates, zones, "\0")
+        dates = pc.if_else(match_cells(dates, "^$") | match_cells(zones, "^$"), dates, joined)
+    return dates
 
 
-class DateParts(NamedTuple):
-    year: int
-    month: int
-    day: int
-    rest: str
-    """The clock time and the zone."""
+def parse_times(cells: pa.Array, notation: TimeNotation) -> FloatArray:
+    """Return Unix times or indices. A cell is NaN if no format fits it, or if two give different times."""
+    encoded = cells.dictionary_encode()
+    readings = [
+        _parse_format(encoded.dictionary, item, notation) for item in notation.layout.time_formats or ()
+    ]
+    earliest, latest = np.fmin.reduce(readings), np.fmax.reduce(readings)
+    return np.asarray(np.where(earliest == latest, earliest, np.nan)[to_numpy(encoded.indices)])
 
 
-def has_common_date(cell: str) -> bool:
-    if "T" in cell and COMPACT_DATE.fullmatch(cell):
-        return True
-    return any(pattern.fullmatch(cell) for pattern in (*_COMMON_DATES, _UNORDERED_DATE))
+def mark_placeholders(cells: pa.Array, times: FloatArray, layout: Layout) -> Mask:
+    if layout.time_formats == (INDEX_FORMAT,):
+        return np.zeros(len(cells), bool)
+    is_outside = (times < UNIX_TIME_RANGE[0]) | (times >= UNIX_TIME_RANGE[1])
+    return match_cells(cells, PLACEHOLDER) | (is_outside & bool(layout.has_recent_times))
 
 
-def is_date(cell: str) -> bool:
-    """A cell that is also a number, such as 20240131, does not count."""
-    if has_common_date(cell):
-        return True
-    try:
-        time = _convert_time(cell, DateOrder.DAY_FIRST)
-    except CellError:
-        return False
-    return not _DECIMAL_NUMBER.fullmatch(cell) and not math.isnan(time)
-
-
-def has_time_part(cell: str, part: Literal["hour", "zone"]) -> bool:
-    date = split_date(cell, DateOrder.DAY_FIRST)
-    clock = date and _CLOCK_AND_ZONE.fullmatch(date.rest)
-    return bool(clock and clock[part])
-
-
-def is_clock_time(cell: str, is_legacy: bool) -> bool:
-    clock = CLOCK_TIME.match(cell) and _CLOCK_AND_ZONE.fullmatch(cell)
-    return bool(clock and (clock["zone"][:1] in "+-" or (find_zone if is_legacy else is_zone)(clock["zone"])))
-
-
-def split_date(cell: str, order: DateOrder) -> DateParts | None:
-    """Return `None` if `cell` does not start with a date. The parts are not validated."""
-    if match := _UNORDERED_DATE.fullmatch(cell):
-        first, _, second, third, rest = match.groups()
-        year, month, day = {
-            DateOrder.DAY_FIRST: (third, second, first),
-            DateOrder.MONTH_FIRST: (third, first, second),
-            DateOrder.YEAR_FIRST: (first, second, third),
-        }[order]
-    elif match := next(filter(None, (item.fullmatch(cell) for item in _COMMON_DATES + _OTHER_DATES)), None):
-        year, month, day, rest = match.group("year", "month", "day", "rest")
-    else:
-        return None
-    full_year = (
-        int(year) if len(year) == 4 else FIRST_TWO_DIGIT_YEAR + (int(year) - FIRST_TWO_DIGIT_YEAR) % 100
-    )
-    month_number = int(month) if month.isdigit() else _MONTH_NAMES.index(month.lower()) + 1
-    return DateParts(full_year, month_number, int(day), rest)
-
-
-class TimeConverter:
-    """Converts the time columns of one file. A time without a zone has that of its column's title, or UTC."""
-
-    def __init__(
-        self,
-        titles: Sequence[str],
-        options: CsvOptions,
-        has_ranges: dict[str, bool],
-        get_sample: Callable[[Column], Sequence[str]],
-    ) -> None:
-        """`get_sample` returns the first cells of a column in the file."""
-        self.has_ranges = dict(has_ranges)
-        self._titles = titles
-        self._options = options
-        self._get_sample = get_sample
-
-    def convert_iso_times(self, column: Column, cells: Sequence[str]) -> FloatArray | None:
-        if find_zone(self._get_zone(column)) != UTC or not _ISO_COLUMN.fullmatch("\n".join(cells) + "\n"):
-            return None
+def explain_invalid_time(cell: str, notation: TimeNotation) -> SchemaError:
+    """Return the reason why `parse_times` gives NaN for `cell`."""
+    formats = list(notation.layout.time_formats or ())
+    for time_format in formats:
         try:
-            return np.array([cell.removesuffix("Z") for cell in cells], "datetime64[us]").astype(np.float64)
-        except ValueError:
-            return None  # `convert_cells` finds the cell.
-
-    def convert_cells(self, column: Column, cells: Sequence[str], order: DateOrder) -> FloatArray:
-        if column.convert_times is not None:
-            return column.convert_times(cells, order)
-        zone, options = self._get_zone(column), self._options
-        if column.is_legacy:
-            return convert_distinct_cells(cells, lambda cell: _convert_time(cell, order, zone))
-        evidence = [*self._get_sample(column), *cells]
-        if options.date_order is None:
-            check_day_first(evidence)
-        if column.name not in self.has_ranges and (has_ranges := detect_time_ranges(evidence)) is not None:
-            self.has_ranges[column.name] = has_ranges
-
-        def convert_cell(cell: str) -> float:
-            text = cell
-            if self.has_ranges.get(column.name) and (match := TIME_RANGE.fullmatch(text)):
-                text = match[1]
-            if options.date_order is DateOrder.YEAR_FIRST and (match := SHORT_YEAR_DATE.fullmatch(text)):
-                text = "".join(match.group(3, 2, 1, 4))
-            try:
-                return _convert_time(text, order, zone, options.ambiguous_zone, checks_minutes=True)
-            except CellError as error:
-                error.cell = cell
-                raise
-
-        return convert_distinct_cells(cells, convert_cell)
-
-    def _get_zone(self, column: Column) -> str:
-        zones = filter(None, (find_title_zone(self._titles[index]) for index in column.indices))
-        return next(filter(find_zone, zones) if column.is_legacy else zones, "UTC")
+            if time_format in _DATE_FORMATS or "%" in time_format:
+                _parse_text(cell, time_format, notation)
+        except SchemaError as error:
+            return error
+    cause = "is empty" if is_missing(cell) else f"is not a valid time of the time_formats {formats}"
+    return SchemaError(cause, *(() if is_missing(cell) else (format_setting("time_formats", ["FORMAT"]),)))
 
 
-def _resolve_zone(cell: str, text: str, ambiguous_zone: str | None, may_be_minutes: bool) -> tzinfo | None:
-    if not may_be_minutes and ((zone := find_zone(text)) or not is_ambiguous_zone(text)):
-        return zone
-    if ambiguous_zone is None:
-        raise CellError(
-            cell,
-            f"has the zone {text!r}, which is neither a clock time nor one definite time zone; "
-            "pass its offset or name, as in --ambiguous-zone UTC+01:00 or --ambiguous-zone Asia/Dhaka",
-        )
-    return find_zone(ambiguous_zone)
+def _parse_format(cells: pa.Array, time_format: str, notation: TimeNotation) -> FloatArray:
+    if convert_numbers := NUMERIC_FORMATS.get(time_format):
+        layout = notation.layout
+        is_grouped = time_format == INDEX_FORMAT  # The other numbers have over three integer digits.
+        numbers = parse_numbers(cells, layout.decimal if is_grouped else None, layout.delimiter)
+        times = convert_numbers(numbers.values)
+        return times if numbers.units is None else np.where(numbers.units == "", times, np.nan)
+    times, is_iso = np.full(len(cells), np.nan), np.zeros(len(cells), bool)
+    if time_format in _DATE_FORMATS and notation.zone == "UTC":
+        try:
+            plain = pc.utf8_rtrim(cells, "Z")
+            is_iso = match_cells(plain, _ISO_TIME)
+            times[is_iso] = to_numpy(plain.filter(is_iso).cast(pa.timestamp("us")).cast(pa.int64())) / 1e6
+        except pa.ArrowInvalid:
+            is_iso = np.zeros(len(cells), bool)
 
-
-def _convert_time(
-    cell: str,
-    order: DateOrder,
-    default_zone: str = "UTC",
-    ambiguous_zone: str | None = None,
-    checks_minutes: bool = False,
-) -> float:
-    date = split_date(cell, order)
-    clock = date and _CLOCK_AND_ZONE.fullmatch(date.rest)
-    if not date or not clock:
-        if is_missing(cell):
+    def parse_cell(cell: str) -> float:
+        try:
+            return _parse_text(cell, time_format, notation)
+        except SchemaError:
             return math.nan
-        raise CellError(cell, "is not a date such as 2024-01-31 18:00")
-    if date.month > 12 or date.day > 31:
-        raise CellError(cell, f"is not a valid date if its month is {date.month} and its day is {date.day}")
-    zone_text = clock["zone"] or default_zone
-    minute_count = find_minute_count(zone_text) if checks_minutes else None
-    zone = _resolve_zone(cell, zone_text, ambiguous_zone, minute_count is not None)
-    if zone is None:
-        raise CellError(
-            cell,
-            f"ends with {clock['zone'][:40]!r}, which is neither a clock time nor one definite time zone; "
-            "write a zone as +02:00 or Europe/London, and a time range as 18:00 - 18:05",
-        )
+
+    times[~is_iso] = list(map(parse_cell, cells.filter(~is_iso).to_pylist()))
+    return times
+
+
+def _parse_text(cell: str, time_format: str, notation: TimeNotation) -> float:
+    """Return NaN if `cell` lacks the format. Raise `SchemaError` if a key can give it a time."""
+    cell, _, row_zone = cell.partition("\0")
+    if time_format in _DATE_FORMATS and (match := TIME_RANGE.fullmatch(cell)):
+        if notation.layout.has_time_ranges is None:
+            settings = (format_setting("has_time_ranges", value) for value in (True, False))
+            raise SchemaError("may end with a time range or a UTC offset", *settings)
+        cell = match[1] if notation.layout.has_time_ranges else cell
+    if time_format == "date":
+        orders = DATE_ORDERS if re.match(r"\d\d?[-/.]\d", cell) else DATE_ORDERS[:1]
+        readings = {parsed: order for order in orders if (parsed := parse_date(cell, order))}
+        if len(readings) > 1:
+            raise create_order_error("is a date with several readings", list(readings.values()))
+        parsed = next(iter(readings), None)
+    elif time_format in DATE_ORDERS:
+        parsed = parse_date(cell, time_format)
+    else:
+        parsed = _parse_pattern(cell, time_format)
+    if parsed is None:
+        return math.nan
+    time, zone_text = parsed
+    if time.tzinfo is None:
+        zone_text = zone_text or ("" if is_missing(row_zone) else row_zone) or notation.zone
+        time = _apply_zone(time, zone_text, notation.ambiguous_zone)
+    return (time - _EPOCH).total_seconds()
+
+
+def create_order_error(
+    cause: str, orders: Sequence[str], error_type: type[SchemaError] = SchemaError
+) -> SchemaError:
+    settings = [format_setting("date_order", order) for order in orders]
+    return error_type(f"{cause}, so pass --date-order {' or '.join(orders)}", *settings)
+
+
+def _parse_pattern(cell: str, pattern: str) -> tuple[datetime, str] | None:
+    # A number may have lost a leading zero, and `strptime` alone would also accept 2431 as 240301.
+    is_number = cell.isdigit() and _get_digit_count(pattern) > 0
+    cell = cell.zfill(min(len(cell) + 1, _get_digit_count(pattern))) if is_number else cell
     try:
-        time = datetime(date.year, date.month, date.day, tzinfo=zone) + _convert_clock(clock)
-    except (ValueError, OverflowError) as error:
-        raise CellError(cell, "is not a valid date and time") from error
-    if zone is not UTC and time.utcoffset() != time.replace(fold=1).utcoffset():
-        raise CellError(cell, f"is skipped or repeated by a clock change in {zone}; write it with its offset")
-    if minute_count and not _has_offset(time, zone_text, minute_count):
-        raise CellError(
-            cell,
-            f"has the offset {zone_text!r}, which --ambiguous-zone {ambiguous_zone} does not have then; "
-            "pass a name such as America/New_York, or write each offset as -05:00",
+        time = datetime.strptime(cell, pattern)
+    except (ValueError, re.error):
+        return None
+    return None if is_number and len(cell) != _get_digit_count(pattern) else (time, "")
+
+
+@functools.cache
+def _get_digit_count(pattern: str) -> int:
+    """Return 0 unless the times of `pattern` have only digits."""
+    return len(text) if (text := _EPOCH.strftime(pattern)).isdigit() else 0
+
+
+def _apply_zone(time: datetime, text: str, ambiguous_zone: str | None) -> datetime:
+    minute_count = find_minute_count(text)
+    zone: tzinfo | None = find_zone(text)
+    if minute_count or (zone is None and is_ambiguous_zone(text)):
+        if ambiguous_zone is None:
+            raise SchemaError(
+                f"has the zone {text!r}, which is not one definite time zone; pass its offset or name, as "
+                "in --ambiguous-zone UTC+01:00",
+                format_setting("ambiguous_zone", "Europe/London"),
+            )
+        zone = find_zone(ambiguous_zone)
+    if zone is None:
+        raise SchemaError(
+            f"ends with {text[:40]!r}, which is neither a clock time nor one definite time zone; write a "
+            "zone as +02:00 or Europe/London, and a time range as 18:00 - 18:05"
         )
-    return (time - _EPOCH) // _MICROSECOND
+    time = time.replace(tzinfo=zone)
+    if (offset := time.utcoffset()) != time.replace(fold=1).utcoffset():
+        raise SchemaError(f"is skipped or repeated by a clock change in {zone}; write it with its offset")
+    if minute_count and offset is not None:
+        stated = find_zone(text)
+        if abs(offset) != timedelta(minutes=minute_count) and offset != (stated and stated.utcoffset(time)):
+            raise SchemaError(
+                f"has the offset {text!r}, which --ambiguous-zone {ambiguous_zone} does not have then; pass "
+                "a name such as America/New_York, or write each offset as -05:00"
+            )
+    return time
 
 
-def _has_offset(time: datetime, text: str, minute_count: int) -> bool:
-    """Whether `text` is the offset of `time`, in minutes with either sign, or in hours and minutes."""
-    offset, zone = timedelta(minutes=minute_count), find_zone(text)
-    return time.utcoffset() in (offset, -offset, zone and zone.utcoffset(time))
+def _convert_unix_times(numbers: FloatArray) -> FloatArray:
+    times = numbers / 1000.0 ** np.searchsorted([1e11, 1e14, 1e17], numbers, side="right")
+    return np.where((UNIX_TIME_RANGE[0] <= times) & (times < UNIX_TIME_RANGE[1]), times, np.nan)
 
 
-def _convert_clock(clock: re.Match[str]) -> timedelta:
-    """Return the time since midnight. 24:00 is the end of the day, and a leap second is the next minute."""
-    hour, minute, second = int(clock["hour"] or 0), int(clock["minute"] or 0), int(clock["second"] or 0)
-    half = (clock["half"] or "").lower()
-    if (hour, minute, second) > (24, 0, 0) or minute > 59 or second > 60 or (half == "a" and hour > 12):
-        raise ValueError(clock[0])
-    if half:
-        hour = hour % 12 + 12 * (half == "p")
-    return timedelta(0, 3600 * hour + 60 * minute + second, int((clock["fraction"] or "")[:6].ljust(6, "0")))
+def _convert_spreadsheet_days(days: FloatArray) -> FloatArray:
+    is_valid = (SPREADSHEET_DAY_RANGE[0] < days) & (days < SPREADSHEET_DAY_RANGE[1])
+    return np.where(is_valid, ((days - SPREADSHEET_DAY_OF_1970) * SECONDS_PER_DAY).round(3), np.nan)
+
+
+def _convert_week_numbers(numbers: FloatArray) -> FloatArray:
+    """Return the Mondays of the ISO weeks YYYYWW. A week 0 or 53 that the year lacks is its neighbor's."""
+    is_valid = (numbers > 190_000) & (numbers < 210_000) & np.isin(numbers % 100, range(54))
+    years = (np.where(is_valid, numbers // 100, 1970).astype(np.int64) - 1970).astype("datetime64[Y]")
+    # January 4 is always in week 1, and day 4 since 1970 is a Monday.
+    days = years.astype("datetime64[D]").astype(np.int64) + 3
+    mondays = days - (days - 4) % 7 + 7 * (numbers % 100 - 1)
+    return np.where(is_valid, mondays * SECONDS_PER_DAY, np.nan)
+
+
+NUMERIC_FORMATS: dict[str, Callable[[FloatArray], FloatArray]] = {
+    INDEX_FORMAT: lambda numbers: numbers,
+    "unix": _convert_unix_times,
+    "spreadsheet": _convert_spreadsheet_days,
+    "week": _convert_week_numbers,
+}

@@ -18,7 +18,7 @@ _DURATIONS_S = {"sec": 1, "second": 1, "min": 60, "minute": 60, "h": 3600, "hour
 _DATA_UNIT = re.compile(r"(?:([kmgtp])(i)?)? ?(b|bits?|bytes?|p|pkts?|packets?)(ps|/s|/sec)?", re.IGNORECASE)
 _SI_UNIT = re.compile(rf"([{''.join(_DECIMAL_EXPONENTS)}]?) ?(s|Hz|W|Wh|V|(?:req|ops)/s)")
 _UNSCALED_UNIT = re.compile(
-    r"[%\u2030$\u20ac\u00a3\u00a5]|dB[a-zA-Z]?|\u00b0[CF]?|Erl|rpm|ppm|[a-z]+(ps|/s|/min)"
+    r"[%\u2030$\u20ac\u00a3\u00a5]|dB[a-zA-Z]?|\u00b0[CF]?|deg[CF]?|Erl|rpm|ppm|[a-z]+(ps|/s|/min)"
 )
 
 
@@ -44,11 +44,11 @@ def find_unit(text: str) -> Unit | None:
     return Unit(text) if _UNSCALED_UNIT.fullmatch(text) else None
 
 
-def describe_header_unit(title: str, unit_cell: str) -> str:
-    """Return the unit that a title such as `Rate (MB/s)` or the cell below it states. It is not applied."""
+def describe_header_unit(title: str) -> str:
+    """Return the unit that a title such as `Rate (MB/s)` states. It is not applied."""
     # In a title of one letter case, B and b do not tell bytes from bits.
     match = None if title.isupper() or title.islower() else re.search(r"[(\[]([^(\[]+)[)\]]$", title)
-    unit = find_unit(match[1] if match else unit_cell.strip("()[]"))
+    unit = find_unit(match[1]) if match else None
     return f"{unit.factor:f} {unit.base}" if unit and unit.base else ""
 
 

@@ -3,14 +3,8 @@
 import functools
 import re
 import zoneinfo
-from collections.abc import Sequence
 from datetime import timedelta, timezone, tzinfo
 
-REGION_CODE = re.compile(r"[CEMP]T")
-"""A country or a state, and also a North American time zone."""
-
-_DEFINITE_REGION_CODE = re.compile(r"(?!AK|AS|AZ|GU|HI|PR|VI)[A-Z][A-SU-Z]")
-"""A time zone's abbreviation ends with T. The excluded US states and territories stand for their zones."""
 _ABBREVIATIONS_BY_OFFSET = {
     -10: "HST",
     -9: "AKST",
@@ -81,11 +75,6 @@ def is_ambiguous_zone(text: str) -> bool:
 
 def is_zone(text: str) -> bool:
     return is_ambiguous_zone(text) or find_zone(text) is not None
-
-
-def are_regions(codes: Sequence[str]) -> bool:
-    """Whether the second of the distinct `codes`, which start with a `REGION_CODE`, is no time zone."""
-    return any(map(_DEFINITE_REGION_CODE.fullmatch, codes[1:2]))
 
 
 def find_title_zone(title: str) -> str | None:

@@ -1,0 +1,133 @@
+"""The grammar of a written time: a date, then an optional clock time and zone."""
+
+import re
+from datetime import datetime, timedelta
+from typing import Literal, NamedTuple
+
+from livestage.feed.csv_reader.zones import is_zone
+
+DATE_ORDERS = ("dmy", "mdy", "ymd")
+FIRST_TWO_DIGIT_YEAR = 1970
+COMPACT_DATE = re.compile(
+    r"((?:19|20)\d\d)(0[1-9]|1[0-2])([0-3]\d)(?:T?([0-2]\d)([0-5]\d)?([0-5]\d)?(Z?))?", re.ASCII
+)
+MIDNIGHT = re.compile(r"[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)$")
+TIME_RANGE = re.compile(r"(.* (\d\d?):(\d\d))[-\u2013](\d\d?):(\d\d)", re.ASCII)
+"""Also the form of a time with a negative UTC offset."""
+SHORT_YEAR_DATE = re.compile(r"(\d\d)([-. ]+[a-z]{3,9}[-. ]+)(\d\d)(?![\d:])(.*)", re.IGNORECASE | re.ASCII)
+YEAR_AND_MONTH = re.compile(r"((?:19|20)\d\d)[-/M](0[1-9]|1[0-2])")
+
+_CLOCK_TIME = re.compile(r"\d{1,2}:\d\d")
+_DECIMAL_NUMBER = re.compile(r"\d+([.,]\d*)?")
+_MONTH_NAMES = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"]
+_MONTH_NAME = rf"(?P<month>{'|'.join(_MONTH_NAMES)})[a-z]*\.?"
+_WEEKDAY = r"(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?"
+_PREFIX = r"(?:[a-z]+\.?,? )?"
+_YEAR, _MONTH, _DAY = r"(?P<year>(?:19|20)\d\d)", r"(?P<month>\d\d?)", r"(?P<day>\d\d?)(?:st|nd|rd|th)?"
+_TRAILING_YEAR = r"(?P<year>\d{4}(?!\d)|\d\d(?![\d:]))"
+_REST = r"(?P<rest>.*)"
+
+
+def _compile_patterns(*patterns: str) -> list[re.Pattern[str]]:
+    return [re.compile(pattern, re.IGNORECASE | re.ASCII) for pattern in patterns]
+
+
+_UNORDERED_DATE = re.compile(r"(\d\d?)([-/.])(\d\d?)\2(\d{4}|\d\d)(?![\d.])(.*)", re.ASCII)
+_COMMON_DATES = _compile_patterns(
+    rf"(?P<year>\d{{4}})[-/.]{_MONTH}[-/.]{_DAY}(?!\d){_REST}",
+    rf"{_PREFIX}{_DAY}[-. ]+{_MONTH_NAME}[-, ]+{_TRAILING_YEAR}{_REST}",
+    rf"{_PREFIX}{_MONTH_NAME} {_DAY}[-, ]+{_TRAILING_YEAR}{_REST}",
+)
+_OTHER_DATES = _compile_patterns(
+    rf"(?:{_WEEKDAY},? )?{_YEAR}(?P<separator>[-/_: ]|\. ?){_MONTH}(?P=separator){_DAY}(?!\d){_REST}",
+    rf"{_PREFIX}{_YEAR}[-/_., ]*{_MONTH_NAME}[-/_ ]*{_DAY}(?![\d:]){_REST}",
+    rf"{_YEAR}[\u5e74\ub144] ?{_MONTH}[\u6708\uc6d4] ?{_DAY}[\u65e5\uc77c]{_REST}",
+    rf"{_YEAR}(?P<month>\d\d)(?P<day>\d\d){_REST}",
+    rf"{_DAY}/?{_MONTH_NAME}/?{_YEAR}{_REST}",
+    rf"{_PREFIX}{_MONTH_NAME}[-/ ]+{_DAY}[-/, ]+{_YEAR}{_REST}",
+    rf"{_PREFIX}{_MONTH_NAME} +{_DAY}(?P<rest> \d\d?:.*) {_YEAR}",
+)
+"""Identifiers can start like these, so they mark a column of dates only if the whole cell is valid."""
+_CLOCK_AND_ZONE = re.compile(
+    rf"\.?(?:,? \(?{_WEEKDAY}\)?)?"
+    r"(?:(?:[-T_:,@\s]|at)*(?P<hour>\d\d?)"
+    r"(?:(?P<separator>[-:._h ]?)(?P<minute>\d\d|(?<=[: ])\d)"
+    r"(?:(?:(?P=separator)|m)(?P<second>\d\d|(?<=:)\d)(?:[.,](?P<fraction>\d+))?s?)?|h)?"
+    r"(?:\s?(?P<half>[ap])\.?m\b\.?)?"
+    r"(?: [-\u2013] (?:[-/.\d]{8,10} )?\d\d?:\d\d(?::\d\d)?(?: ?[ap]m)?)?)?"  # The end of a time range.
+    rf"(?:,? {_WEEKDAY})?\s*(?P<zone>.*)",
+    re.IGNORECASE | re.DOTALL,
+)
+
+
+class DateParts(NamedTuple):
+    year: int
+    month: int
+    day: int
+    rest: str
+    """The clock time and the zone."""
+
+
+def is_date(cell: str) -> bool:
+    """A cell that is also a number, such as 20240131, does not count."""
+    if any(pattern.fullmatch(cell) for pattern in (*_COMMON_DATES, _UNORDERED_DATE)):
+        return True
+    parsed = None if _DECIMAL_NUMBER.fullmatch(cell) else parse_date(cell, "dmy")
+    return parsed is not None and (not parsed[1] or is_zone(parsed[1]))
+
+
+def has_time_part(cell: str, part: Literal["hour", "zone"]) -> bool:
+    date = split_date(cell, "dmy")
+    clock = date and _CLOCK_AND_ZONE.fullmatch(date.rest)
+    return bool(clock and clock[part])
+
+
+def is_clock_time(cell: str) -> bool:
+    clock = _CLOCK_TIME.match(cell) and _CLOCK_AND_ZONE.fullmatch(cell)
+    return bool(clock and (clock["zone"][:1] in "+-" or is_zone(clock["zone"])))
+
+
+def parse_date(cell: str, order: str) -> tuple[datetime, str] | None:
+    """Return the local time and the text after it, which is empty or should be a zone."""
+    if match := YEAR_AND_MONTH.fullmatch(cell):
+        return datetime(int(match[1]), int(match[2]), 1), ""
+    date = split_date(cell, order)
+    if not date or not (clock := _CLOCK_AND_ZONE.fullmatch(date.rest)):
+        return None
+    try:
+        return datetime(date.year, date.month, date.day) + _convert_clock(clock), clock["zone"]
+    except (ValueError, OverflowError):
+        return None
+
+
+def split_date(cell: str, order: str) -> DateParts | None:
+    """Return `None` if `cell` does not start with a date. The parts are not validated."""
+    if order == "ymd" and (match := SHORT_YEAR_DATE.fullmatch(cell)):
+        cell = "".join(match.group(3, 2, 1, 4))
+    if match := _UNORDERED_DATE.fullmatch(cell):
+        first, _, second, third, rest = match.groups()
+        year, month, day = {
+            "dmy": (third, second, first),
+            "mdy": (third, first, second),
+            "ymd": (first, second, third),
+        }[order]
+    elif match := next(filter(None, (item.fullmatch(cell) for item in _COMMON_DATES + _OTHER_DATES)), None):
+        year, month, day, rest = match.group("year", "month", "day", "rest")
+    else:
+        return None
+    full_year = (
+        int(year) if len(year) == 4 else FIRST_TWO_DIGIT_YEAR + (int(year) - FIRST_TWO_DIGIT_YEAR) % 100
+    )
+    month_number = int(month) if month.isdigit() else _MONTH_NAMES.index(month.lower()) + 1
+    return DateParts(full_year, month_number, int(day), rest)
+
+
+def _convert_clock(clock: re.Match[str]) -> timedelta:
+    """Return the time since midnight. 24:00 is the end of the day, and a leap second is the next minute."""
+    hour, minute, second = int(clock["hour"] or 0), int(clock["minute"] or 0), int(clock["second"] or 0)
+    half = (clock["half"] or "").lower()
+    if (hour, minute, second) > (24, 0, 0) or minute > 59 or second > 60 or (half == "a" and hour > 12):
+        raise ValueError(clock[0])
+    if half:
+        hour = hour % 12 + 12 * (half == "p")
+    return timedelta(0, 3600 * hour + 60 * minute + second, int((clock["fraction"] or "")[:6].ljust(6, "0")))

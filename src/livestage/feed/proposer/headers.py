@@ -1,0 +1,259 @@
+"""Finds the delimiter and the header of a file.
+
+The start of a file is a sequence of blocks: records without a number or a date, then records with one.
+The last block whose text names the columns of its data has the header. Earlier blocks must be titles.
+"""
+
+import re
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from livestage.feed.column_names import is_influx_header, normalize_name, normalize_titles
+from livestage.feed.csv_reader import headers
+from livestage.feed.csv_reader.dates import is_date
+from livestage.feed.csv_reader.numbers import is_missing, split_quantity
+from livestage.feed.csv_reader.records import split_records
+from livestage.feed.csv_reader.units import find_unit
+from livestage.feed.proposer.names import TIME_NAME, TIME_WORD
+from livestage.feed.schema import Schema, SchemaError, format_setting
+
+DELIMITERS = "\t;|,"
+"""In order of preference. A comma comes last because it also occurs in numbers and names."""
+MAX_HEAD_LINES = headers.MAX_TITLE_LINES + 30
+MIN_TYPED_SHARE = 0.8
+MIN_TABLE_ROW_COUNT = 10
+"""A block with fewer rows and other types than the data is one of parameters."""
+
+_OTHER_DATA = re.compile(r"\d+:[\d:.]+|true|false", re.IGNORECASE)
+_TYPE_NAME = re.compile(
+    r"date(time(64)?)?|timestamp|str(ing)?|text|varchar|(u?int|float)\d*|integer|bigint|long|double|real|"
+    r"decimal|numeric|bool(ean)?",
+    re.IGNORECASE,
+)
+
+
+class _Line(NamedTuple):
+    number: int
+    text: str
+    cells: list[str]
+    kinds: list[str]
+    """Each is `missing`, `number`, `date` or `text`."""
+
+    @property
+    def has_data(self) -> bool:
+        return "number" in self.kinds or "date" in self.kinds
+
+
+class FoundHeader(NamedTuple):
+    delimiter: str
+    titles: tuple[str, ...]
+    line_number: int
+    unit_lines: tuple[str, ...] = ()
+    is_line_needed: bool = False
+    """A title may be a valid row, so the names alone do not tell the reader where the rows start."""
+    ambiguity: SchemaError | None = None
+
+
+class _Table(NamedTuple):
+    header: _Line
+    above: list[_Line]
+    """The lines without data above `header`."""
+    rows: list[_Line]
+
+
+def find_header(source_name: str, text: str, schema: Schema) -> FoundHeader | None:
+    """Return `None` if `text`, the start of a file, has no header above a row."""
+    max_line_count = MAX_HEAD_LINES + (schema.header_line or 0)
+    *lines, _ = text.split("\n", max_line_count)
+    skipped_count = (schema.header_line or 1) - 1
+    head, results = "".join(f"{line}\n" for line in lines[skipped_count:]), []
+    for delimiter in schema.delimiter or DELIMITERS:
+        records = split_records(source_name, head, delimiter, skipped_count + 1).records
+        is_filler = headers.mark_fillers(records, delimiter, schema.skip_lines)
+        parsed = [
+            _Line(
+                number,
+                records.get_text(index),
+                cells := records.get_cells(index),
+                list(map(_classify, cells)),
+            )
+            for index, number in enumerate(records.line_numbers.tolist())
+            if number == schema.header_line
+            or not (is_filler[index] or re.match(headers.COMMENT, records.get_text(index)))
+        ]
+        result = _match_header(source_name, delimiter, parsed, schema.header_line is not None)
+        if result and (
+            len(result.titles) > 1 or schema.delimiter or not set(result.titles[0]) & set(DELIMITERS)
+        ):
+            results.append(result)
+    if results and all(len(result.titles) == 1 for result in results) and "," not in head:
+        results.reverse()
+    result = max(results, key=lambda item: len(item.titles), default=None)
+    if result and result.ambiguity:
+        raise result.ambiguity
+    return result
+
+
+def _classify(cell: str) -> str:
+    if is_missing(cell):
+        return "missing"
+    if split_quantity(cell) or _OTHER_DATA.fullmatch(cell):
+        return "number"
+    return "date" if is_date(cell) else "text"
+
+
+def _match_header(
+    source_name: str, delimiter: str, lines: list[_Line], is_stated: bool
+) -> FoundHeader | None:
+    if len(lines) < 2:
+        return None
+    if influx := next((line for line in lines if is_influx_header(line.cells)), None):
+        return FoundHeader(delimiter, tuple(influx.cells), influx.number) if influx is not lines[-1] else None
+    if is_stated:
+        rows = [line for line in lines[1:] if line.has_data]
+        units = [lines[1].text] if rows and not lines[1].has_data and _has_unit_cells(lines[1], rows) else []
+        return FoundHeader(delimiter, tuple(lines[0].cells), lines[0].number, tuple(units))
+    tables = _list_tables(lines)
+    if not tables:
+        # Without a number or a date, only the convention tells the header from a row.
+        first, *rows = lines
+        is_table = set(first.kinds) == {"text"} and all(len(row.cells) == len(first.cells) for row in rows)
+        has_names = is_table and len(set(normalize_titles(tuple(first.cells)))) == len(first.cells) > 1
+        is_empty = headers.is_empty_export("\n".join(line.text for line in lines))
+        return (
+            FoundHeader(delimiter, tuple(first.cells), first.number) if has_names and not is_empty else None
+        )
+    (header, units, other), rows = _select_header_line(tables[-1]), tables[-1].rows
+    for table in reversed(tables[:-1]):
+        earlier, earlier_units, _ = _select_header_line(table)
+        if _get_names(earlier) == _get_names(header):
+            header, units = earlier, earlier_units
+        elif _may_have_rows(table, header, rows):
+            other = earlier
+    ambiguity = other and SchemaError(
+        f"{source_name}, line {header.number}: {header.text[:80]!r} has the form of a header, and so has line "
+        f"{other.number}: {other.text[:80]!r}. Pass --header-line, and skip a line that is no row",
+        format_setting("header_line", header.number),
+        format_setting("skip_lines", [headers.create_line_pattern(header.text)]),
+    )
+    is_line_needed = any(line.number < header.number and _is_row_like(line, rows) for line in lines)
+    unit_lines = tuple(line.text for line in units)
+    return FoundHeader(delimiter, tuple(header.cells), header.number, unit_lines, is_line_needed, ambiguity)
+
+
+def _list_tables(lines: list[_Line]) -> list[_Table]:
+    blocks: list[tuple[list[_Line], list[_Line]]] = []
+    for line in lines:
+        if not blocks or (blocks[-1][1] and not line.has_data):
+            blocks.append(([], []))
+        blocks[-1][line.has_data].append(line)
+    tables: list[_Table] = []
+    for texts, rows in blocks:
+        count = len(tables)
+        if indices := [index for index, line in enumerate(texts) if rows and _is_header_of(line, rows)]:
+            tables.append(_Table(texts[indices[-1]], texts[: indices[-1]], rows))
+        # A wide table may have numbers as titles.
+        for index, line in enumerate(rows[:-1]):
+            is_row = bool(tables) and len(tables[-1].header.cells) == len(line.cells)
+            is_named = any(map(_is_time_name, line.cells)) and len(tables) > count and not index
+            if (is_named or not is_row) and _is_header_of(line, rows[index + 1 :]):
+                if len(tables) > count:
+                    tables[-1] = tables[-1]._replace(rows=rows[:index])
+                tables.append(_Table(line, [], rows[index + 1 :]))
+    return tables
+
+
+def _list_typed_indices(rows: Sequence[_Line]) -> list[int]:
+    """Return the columns in which most cells are numbers or dates."""
+    indices = []
+    for index in range(len(rows[0].cells)):
+        kinds = [row.kinds[index] for row in rows if index < len(row.kinds) and row.kinds[index] != "missing"]
+        if kinds and ("text" not in kinds[:3] or kinds.count("text") <= (1 - MIN_TYPED_SHARE) * len(kinds)):
+            indices.append(index)
+    return indices
+
+
+def _is_header_of(line: _Line, rows: Sequence[_Line]) -> bool:
+    """Whether `line` has a title for each filled cell of the first row, and text above numbers or dates."""
+    if "date" in line.kinds or (line.has_data and re.match(headers.SUMMARY_LABEL, line.cells[0])):
+        return False
+    if not _has_titles(line, rows[0]) and not (
+        _has_unit_form(line) and len(line.cells) == len(rows[0].cells)
+    ):
+        return False
+    # pandas leaves the first column, its index, unnamed.
+    return any(
+        line.kinds[index] == "text" or (not index and not line.cells[0] and rows[0].kinds[0] == "date")
+        for index in _list_typed_indices(rows)
+        if index < len(line.cells)
+    )
+
+
+def _has_titles(line: _Line, row: _Line) -> bool:
+    filled = [index for index, cell in enumerate(row.cells) if cell and index]
+    return all(index < len(line.cells) and line.cells[index] for index in filled)
+
+
+def _has_unit_form(line: _Line) -> bool:
+    cells = line.cells
+    return not line.has_data and (len(set(cells)) < len(cells) or not all(c[:1].isalpha() for c in cells))
+
+
+def _has_unit_cells(line: _Line, rows: Sequence[_Line]) -> bool:
+    """Whether `line` is no row whose numbers are missing."""
+    return any(line.kinds[i] == "text" for i in _list_typed_indices(rows) if i < len(line.kinds))
+
+
+def _select_header_line(table: _Table) -> tuple[_Line, list[_Line], _Line | None]:
+    """Return the header, the lines of units below it, and another line that may be the header."""
+    header, units, rows = table.header, [], table.rows
+    for upper in reversed(table.above if rows else []):
+        is_adjacent = upper.number + upper.text.count("\n") + 1 == header.number
+        if len(upper.cells) != len(header.cells) or _get_names(upper) == _get_names(header):
+            break
+        if not _is_header_of(upper, rows) or not (_has_titles(upper, rows[0]) or _has_unit_form(header)):
+            break
+        time_indices = [index for index, title in enumerate(upper.cells) if _is_time_name(title)]
+        has_time_name = any(TIME_WORD.search(name) for name in _get_names(header))
+        if not (_has_unit_form(header) and not has_time_name):
+            if not (is_adjacent and time_indices) or _has_unit_form(upper):
+                break
+            if not _are_units(header.cells, time_indices):
+                return header, units, None if has_time_name else upper
+        header, units = upper, [header, *units]
+    while units and not _has_titles(header, rows[0]):
+        header = units.pop(0)
+    return header, units, None
+
+
+def _are_units(cells: Sequence[str], time_indices: Sequence[int]) -> bool:
+    """Known units do not decide alone, since `day,bytes,packets` is a header."""
+    has_unit = any(find_unit(cell) for index, cell in enumerate(cells) if index not in time_indices)
+    has_time_units = all(headers.TIME_UNIT.fullmatch(cells[index]) for index in time_indices)
+    return all(map(_TYPE_NAME.fullmatch, cells)) or (has_unit and has_time_units)
+
+
+def _may_have_rows(table: _Table, header: _Line, rows: Sequence[_Line]) -> bool:
+    """Whether `table` is more than a block of parameters above `header`."""
+    if not any(_is_row_like(row, rows) for row in table.rows):
+        has_dates = all("date" in row.kinds for row in table.rows)
+        return has_dates and len(table.rows) >= max(MIN_TABLE_ROW_COUNT, len(rows))
+    time_names = set(filter(TIME_WORD.search, _get_names(header)))
+    return not time_names or len(table.rows) > 1 or not time_names.isdisjoint(_get_names(table.header))
+
+
+def _is_row_like(line: _Line, rows: Sequence[_Line]) -> bool:
+    if not line.has_data or len(line.cells) != len(rows[0].cells):
+        return False
+    return all(
+        line.kinds[index] in ("missing", *(row.kinds[index] for row in rows if index < len(row.kinds)))
+        for index in _list_typed_indices(rows)
+    )
+
+
+def _get_names(line: _Line) -> tuple[str, ...]:
+    return normalize_titles(tuple(line.cells))
+
+
+def _is_time_name(title: str) -> bool:
+    return TIME_NAME.fullmatch(normalize_name(title)) is not None

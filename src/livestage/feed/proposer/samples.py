@@ -1,0 +1,229 @@
+"""Reads the starts of a source's files, and groups their records by header."""
+
+import codecs
+import re
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec import structs
+
+from livestage.feed.column_names import is_influx_header
+from livestage.feed.csv_reader import headers
+from livestage.feed.csv_reader.dates import is_date
+from livestage.feed.csv_reader.numbers import FLOAT, is_number, mark_missing, split_quantity
+from livestage.feed.csv_reader.reader import CsvReader, Table
+from livestage.feed.csv_reader.records import TextDecoder, match_cells
+from livestage.feed.notices import Notices
+from livestage.feed.proposer.headers import FoundHeader, find_header
+from livestage.feed.schema import (
+    Layout,
+    SampleTooSmallError,
+    Schema,
+    SchemaError,
+    UnknownHeaderError,
+    format_setting,
+)
+
+MAX_SAMPLE_BYTES = 32 << 20
+MIN_FILE_SAMPLE_BYTES = 64 << 10
+MAX_HEAD_BYTES = 8 << 20
+"""For a file whose first lines do not fit into its share of the sample."""
+MAX_PROBE_COUNT = 2000
+
+_RADIO_GENERATION = re.compile(r"[2-6](\.5|\.75)?G")
+
+
+class SampleFile(NamedTuple):
+    name: str
+    read_start: Callable[[int], bytes]
+    """Returns that many of the first decompressed bytes, or all if there are fewer."""
+    is_complete: bool = True
+    """False if a writer may extend an unterminated last line."""
+    stem: str = ""
+    """See `Rows.stem`."""
+
+
+class SampleTable(NamedTuple):
+    file: SampleFile
+    table: Table
+    head: str
+    """The first lines of the file."""
+
+
+@dataclass
+class LayoutSample:
+    """The sampled tables that have one layout."""
+
+    layout: Layout
+    missing_cells: tuple[str, ...]
+    tables: list[SampleTable] = field(default_factory=list)
+    _kinds: dict[str, Counter[str]] = field(default_factory=dict)
+
+    def list_columns(self, name: str) -> list[pa.Array]:
+        """Return the cells of each table. Those of a comment, and missing ones, are empty."""
+        columns = []
+        for records in (item.table.records for item in self.tables):
+            cells = records.get_column(self.layout.names.index(name))
+            is_empty = mark_missing(cells, self.missing_cells) | match_cells(records.texts, r"^\s*(# |```)")
+            columns.append(pc.if_else(is_empty, "", cells))
+        return columns
+
+    def get_cells(self, name: str) -> pa.Array:
+        return pa.concat_arrays(self.list_columns(name))
+
+    def list_probes(self, name: str) -> list[str]:
+        """Return distinct cells from all over the column, in their order, without labels of summaries."""
+        return select_probes(self.get_cells(name))
+
+    def count_kinds(self, name: str) -> Counter[str]:
+        """Count the filled cells of each kind: `number`, `quantity`, `date`, `word`, `text` and `label`."""
+        if name not in self._kinds:
+            cells = self.get_cells(name)
+            is_plain = match_cells(cells, FLOAT)
+            counts = pc.value_counts(cells.filter(~is_plain & match_cells(cells, "(?s).")))
+            probes = counts.take(_spread_indices(len(counts))).to_pylist()
+            kinds = Counter(number=int(is_plain.sum()))
+            for probe in probes:
+                kinds[_classify_cell(probe["values"])] += probe["counts"] * len(counts) // len(probes)
+            # Cells such as 2G and 3G are quantities only beside one that cannot be a radio generation.
+            generation_count = kinds.pop("generation", 0)
+            kinds["quantity" if kinds["quantity"] else "text"] += generation_count
+            self._kinds[name] = +kinds
+        return self._kinds[name]
+
+    def locate_cell(self, name: str, cell: str) -> str:
+        """Return the start of a message about the first occurrence of `cell`."""
+        for item, cells in zip(self.tables, self.list_columns(name), strict=True):
+            if (index := cells.index(cell).as_py()) >= 0:
+                line_number = item.table.records.line_numbers[index]
+                return f"{item.file.name}, line {line_number}, column {name!r}: {cell[:80]!r} "
+        return f"{self.tables[0].file.name}, column {name!r}: {cell[:80]!r} "
+
+
+def select_probes(cells: pa.Array) -> list[str]:
+    distinct = cells.unique()
+    is_label = match_cells(distinct, f"^$|{headers.SUMMARY_LABEL}|{headers.STATISTIC_LABEL}")
+    distinct = distinct.filter(~is_label)
+    return list(distinct.take(_spread_indices(len(distinct))).to_pylist())
+
+
+def _spread_indices(count: int) -> np.ndarray:
+    return np.linspace(0, count - 1, min(count, MAX_PROBE_COUNT)).round().astype(np.int64)
+
+
+def _classify_cell(cell: str) -> str:
+    if is_number(cell):
+        return "number"
+    if split_quantity(cell):
+        return "generation" if _RADIO_GENERATION.fullmatch(cell) else "quantity"
+    if re.match(headers.SUMMARY_LABEL, cell):
+        return "label"
+    if not any(map(str.isdigit, cell)):
+        return "word"
+    return "date" if is_date(cell) else "text"
+
+
+class Sampler:
+    """Adds a layout to `schema` for each new header."""
+
+    def __init__(self, schema: Schema) -> None:
+        self.schema = schema
+        self.samples: dict[tuple[str | None, tuple[str, ...]], LayoutSample] = {}
+        self.unread_files: list[tuple[SampleFile, bytes, bool]] = []
+        """Those in which no header was found, each with its start and whether that is the whole file."""
+
+    def read_files(self, files: Iterable[SampleFile]) -> None:
+        """The files share `MAX_SAMPLE_BYTES`. Beyond it, only those with a new header are sampled."""
+        files, remaining_bytes = list(files), MAX_SAMPLE_BYTES
+        for index, file in enumerate(files):
+            size = max(remaining_bytes // (len(files) - index), MIN_FILE_SAMPLE_BYTES)
+            data = file.read_start(size + 1)
+            while size < MAX_HEAD_BYTES and len(data) > size and _count_lines(data) < headers.MAX_TITLE_LINES:
+                data = file.read_start((size := 4 * size) + 1)
+            for table in self._read_tables(file, data, file.is_complete and len(data) <= size):
+                key = table.table.layout.delimiter, table.table.layout.names
+                if remaining_bytes > 0 or key not in self.samples:
+                    sample = LayoutSample(table.table.layout, self.schema.missing)
+                    self.samples.setdefault(key, sample).tables.append(table)
+            remaining_bytes -= len(data)
+
+    def _read_tables(self, file: SampleFile, data: bytes, is_end: bool) -> Iterator[SampleTable]:
+        if self.schema.encoding == "utf-8" and data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+            if not self.schema.layouts:
+                self.schema = structs.replace(self.schema, encoding="utf-16")
+        text = TextDecoder(file.name, self.schema.encoding).decode_bytes(data, is_end).lstrip("\0")
+        text += "\n" * is_end
+        if not self._has_known_first_line(text):
+            if (header := find_header(file.name, text, self.schema)) is None:
+                self.unread_files.append((file, data, is_end))
+                return
+            self._add_layout(file.name, header)
+        if "_time" in text[:MIN_FILE_SAMPLE_BYTES]:
+            # Each block of an InfluxDB export has its own header.
+            for line in dict.fromkeys(re.findall(r"(?m)^.*\b_time\b.*$", text)):
+                if (header := find_header(file.name, f"{line}\n0\n", Schema())) and is_influx_header(
+                    header.titles
+                ):
+                    self._add_layout(file.name, header)
+        reader = CsvReader(file.name, self.schema, Notices(lambda _: None), should_check_titles=False)
+        head = text[:MIN_FILE_SAMPLE_BYTES]
+        yield from (SampleTable(file, table, head) for table in reader.split_tables(data, is_end))
+
+    def _has_known_first_line(self, text: str) -> bool:
+        """A shortcut for the many files of a directory that start with one header and a row."""
+        first_line, _, rest = text[:MIN_FILE_SAMPLE_BYTES].partition("\n")
+        return any(map(str.isdigit, rest.partition("\n")[0])) and any(
+            first_line == (layout.delimiter or ",").join(layout.header) and layout.header_line in (None, 1)
+            for layout in map(self.schema.resolve_layout, self.schema.layouts)
+        )
+
+    def _add_layout(self, source_name: str, header: FoundHeader) -> None:
+        schema = self.schema
+        layout = Layout(
+            header=header.titles,
+            delimiter=None if schema.delimiter else header.delimiter,
+            header_line=header.line_number if header.is_line_needed else None,
+        )
+        if repeated := [name for name, count in Counter(layout.names).items() if count > 1]:
+            raise SchemaError(
+                f"{source_name}: the header repeats the columns {repeated}; give them names that differ in a "
+                "letter or digit"
+            )
+        new = schema.resolve_layout(layout)
+        is_known = any(
+            (item.delimiter, item.names, item.header_line) == (new.delimiter, new.names, new.header_line)
+            for item in map(schema.resolve_layout, schema.layouts)
+        )
+        patterns = map(headers.create_line_pattern, header.unit_lines)
+        self.schema = structs.replace(
+            schema,
+            layouts=schema.layouts if is_known else (*schema.layouts, layout),
+            skip_lines=tuple(dict.fromkeys([*schema.skip_lines, *patterns])),
+        )
+
+    def check_unread_files(self, schema: Schema) -> None:
+        """Such a file must have no rows, or rows of a layout of `schema`, as after `copytruncate`."""
+        for file, data, is_end in self.unread_files:
+            try:
+                next(CsvReader(file.name, schema, Notices(lambda _: None)).split_tables(data, is_end), None)
+            except UnknownHeaderError as error:
+                raise SchemaError(
+                    f"{error.cause}. The feed found no line of column names. Add a header, or pass "
+                    "--header-line",
+                    format_setting("header_line", 1),
+                    format_setting("delimiter", " "),
+                ) from None
+            except SchemaError:
+                continue  # The reader reports it, unless an earlier part of the file decides.
+        if not schema.layouts:
+            names = ", ".join(file.name for file, _, _ in self.unread_files[:3])
+            raise SampleTooSmallError(f"{names or 'the source'} has no data rows")
+
+
+def _count_lines(data: bytes) -> int:
+    return max(data.count(b"\n"), data.count(b"\r"))
