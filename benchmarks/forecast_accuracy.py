@@ -21,7 +21,7 @@ import safetensors.torch
 import torch
 
 from livestage.compute.model import load_model
-from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.schema import Schema, normalize_name
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.evaluation import Forecaster, evaluate_forecaster
 from livestage.forecasting.jobs import create_forecaster_job, iterate_series_batches
@@ -55,7 +55,9 @@ def measure_on_cluster(job, arguments):
 
 
 def measure_validation(job, arguments):
-    all_series = load_series(arguments.data, CsvOptions(value_columns=tuple(arguments.value_column)))
+    all_series = load_series(
+        arguments.data, Schema(value_columns=tuple(map(normalize_name, arguments.value_column)) or None)
+    )
     all_series = [series.select_prefix(TRAIN_FRACTION) for series in all_series]
     torch.set_num_threads(1)
     torch.manual_seed(job.seed)

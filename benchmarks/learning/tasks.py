@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.schema import Schema, normalize_name
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.series import Series
 from livestage.forecasting.windows import sample_batch, select_training_series
@@ -18,7 +18,7 @@ VALIDATION_BATCH_ROWS = 64
 
 def load_traffic_batches(path, value_columns, options, seed, step_count):
     """Train on the first 80% of each series, and validate on windows that lie in the rest."""
-    all_series = load_series(path, CsvOptions(value_columns=tuple(value_columns)))
+    all_series = load_series(path, Schema(value_columns=tuple(map(normalize_name, value_columns)) or None))
     prefixes, suffixes = select_training_series(all_series, options, TRAIN_FRACTION), []
     for series in select_training_series(all_series, options):
         is_later = series.slots >= series.get_split_slot(TRAIN_FRACTION)

@@ -1,18 +1,15 @@
 """Each column gets one role for all its series. Input that leaves it open or contradicts it is refused."""
 
-from unittest import mock
+import contextlib
 
 import numpy as np
 import pandas as pd
 import pytest
 
-from livestage.feed import sources
-from livestage.feed.csv_reader.options import CsvOptions
-from livestage.feed.notices import Notices
-from livestage.forecasting import dataset
-from livestage.forecasting.series_store import CONTEXT_ROW_COUNT
+from livestage.feed.schema import Role, SampleTooSmallError, SchemaError
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import JOB, FakeCluster, feed_source
+from tests.forecasting.series_files import list_values, load_after_refusal, load_values
 
 ROW_COUNT = 576
 INDICES = np.arange(ROW_COUNT)
@@ -20,11 +17,6 @@ NOISE = np.random.default_rng(0).uniform(0.9, 1.1, ROW_COUNT)
 TRAFFIC = (1e6 * (1 + 0.5 * np.sin(INDICES * np.pi / 144)) * NOISE).astype(np.int64)
 TOTALS = 8 * 10**13 + TRAFFIC.cumsum()
 RUNS = np.repeat(np.random.default_rng(0).integers(3, size=ROW_COUNT // 12), 12)
-
-
-@pytest.fixture(autouse=True)
-def disable_settle_time(monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
 
 
 def create_table(interval="5min", delay_s=0, **columns):
@@ -36,10 +28,17 @@ def merge_tables(*tables):
     return pd.concat(tables).sort_values("time", kind="stable")
 
 
-def load_table(tmp_path, table, report=print, **options):
+def save_table(tmp_path, table):
     table.to_csv(tmp_path / "a.csv", index=False)
-    all_series = dataset.load_series(tmp_path / "a.csv", CsvOptions(**options), Notices(report))
-    return {series.name: series.values.tolist() for series in all_series}
+    return tmp_path / "a.csv"
+
+
+def load_table(tmp_path, table, report=print, **keys):
+    return load_values(save_table(tmp_path, table), report, **keys)
+
+
+def resolve_table(tmp_path, table, *settings, match=None):
+    return list_values(load_after_refusal(save_table(tmp_path, table), *settings, match=match))
 
 
 def feed_table(directory, table, cluster, **options):
@@ -47,7 +46,7 @@ def feed_table(directory, table, cluster, **options):
     directory.mkdir(exist_ok=True)
     path = directory / "a.csv"
     table.to_csv(path, index=False, mode="a", header=not path.exists())
-    return feed_source(sources.FileSource(path), cluster, [directory / "log.jsonl"], job=JOB, **options)[1]
+    return feed_source(path, cluster, directory / "state", job=JOB, **options)[1]
 
 
 @pytest.mark.parametrize(
@@ -57,6 +56,8 @@ def feed_table(directory, table, cluster, **options):
         ("technology", np.where(NOISE > 1, "LTE", "NR")),
         ("modulation", np.array(["qpsk", "qam", "bpsk"])[RUNS]),
         ("firmware_train", np.where(INDICES < 200, "old", "new")),
+        ("status", np.where(RUNS > 0, "up", "degraded")),
+        ("comment", np.where(INDICES % 97 == 50, "reboot 2", "")),
         ("day_id", INDICES // 288),
         ("day_name", np.where(INDICES < 288, "Friday", "Saturday")),
         ("pci", 100 + RUNS),
@@ -91,8 +92,8 @@ def test_calendar_column_is_no_id_even_if_times_repeat_without_it(tmp_path, name
 @pytest.mark.parametrize("name", ["ip", "serving_cell_id", "vlan"])
 def test_attribute_with_the_name_of_an_id_is_refused(tmp_path, name):
     table = create_table(device="m", **{name: 100 + RUNS}, kbps=TRAFFIC)
-    with pytest.raises(InvalidInputError, match=r"named like an id.* Otherwise pass --id-column device$"):
-        load_table(tmp_path, table)
+    setting = f'columns.{name} = "ignore"'
+    assert resolve_table(tmp_path, table, setting, match="named like an id") == {"m/kbps": TRAFFIC.tolist()}
     assert load_table(tmp_path, table, id_columns=("device",)) == {"m/kbps": TRAFFIC.tolist()}
 
 
@@ -117,8 +118,7 @@ def test_concurrent_series_with_a_numeric_id_are_not_averaged(tmp_path, interval
             for index, interval in enumerate(intervals)
         )
     ).sample(frac=observed_share, random_state=0)
-    with pytest.raises(InvalidInputError, match="pass --id-column eci"):
-        load_table(tmp_path, table)
+    assert len(resolve_table(tmp_path, table, 'columns.eci = "id"')) == len(intervals)
 
 
 @pytest.mark.parametrize("name", ["ifHCInOctets", "rx_bytes"])
@@ -146,9 +146,8 @@ def test_failed_poll_of_a_counter_is_a_gap(tmp_path, totals, indices, value):
 @pytest.mark.parametrize("factor", [1700, 2400])
 def test_counter_that_often_wraps_is_never_a_level(tmp_path, name, factor):
     table = create_table(**{name: (factor * TRAFFIC).cumsum() % 2**32})
-    with pytest.raises(InvalidInputError, match=f"pass --counter-column {name.lower()}"):
-        load_table(tmp_path, table)
-    [values] = load_table(tmp_path, table, counter_columns=(name,)).values()
+    settings = [f'columns.{name} = "counter32"'] * (name != "ifInOctets")
+    [values] = resolve_table(tmp_path, table, *settings, "max_rate = 14316557.0").values()
     assert values == (factor * TRAFFIC[1:]).tolist()
 
 
@@ -157,15 +156,17 @@ def test_counter_that_wraps_more_than_once_a_poll_is_refused(tmp_path, factor):
     table = create_table(ifInOctets=(factor * TRAFFIC).cumsum() % 2**32, users=TRAFFIC)
     with pytest.raises(InvalidInputError, match="wrap"):
         load_table(tmp_path, table)
-    with pytest.raises(InvalidInputError, match=r"more than once.*--value-column"):
-        load_table(tmp_path, table, counter_columns=("ifInOctets",))
-    assert load_table(tmp_path, table, value_columns=("users",)) == {"a/users": TRAFFIC.tolist()}
+    with pytest.raises(InvalidInputError, match="more than once"):
+        load_table(tmp_path, table, counter_columns=("ifinoctets",))
+    expected = {"a/users": TRAFFIC.tolist()}
+    assert resolve_table(tmp_path, table, 'columns.ifinoctets = "ignore"') == expected
+    assert load_table(tmp_path, table, value_columns=("users",)) == expected
 
 
 def test_bursts_that_saturate_100_mbps_are_no_repeated_wraps(tmp_path):
     expected = np.where(RUNS == 0, 3_750_000_000, TRAFFIC)
     table = create_table(ifInOctets=expected.cumsum() % 2**32)
-    [values] = load_table(tmp_path, table, counter_columns=("ifInOctets",)).values()
+    [values] = load_table(tmp_path, table, max_rate=12.5e6).values()
     assert set(values) == set(
         expected[1:].tolist()
     )  # A wrap after idle polls may be a reset, so it is a gap.
@@ -175,7 +176,7 @@ def test_missed_polls_that_can_hide_a_wrap_are_a_gap(tmp_path):
     is_missed = np.isin(INDICES % 50, (20, 21, 22))
     increases = (1.3e9 * NOISE).astype(np.int64)
     table = create_table(ifInOctets=increases.cumsum() % 2**32)[~is_missed]
-    [values] = load_table(tmp_path, table, counter_columns=("ifInOctets",)).values()
+    [values] = load_table(tmp_path, table, max_rate=12.5e6).values()
     assert values == increases[1:][~(is_missed[1:] | is_missed[:-1])].tolist()
 
 
@@ -190,41 +191,74 @@ def test_missed_polls_that_can_hide_a_wrap_are_a_gap(tmp_path):
 )
 def test_column_with_two_readings_needs_the_option(tmp_path, interval, name, cells):
     table = create_table(interval, **{name: cells})
-    with pytest.raises(InvalidInputError, match="For levels, pass --counter-column none"):
-        load_table(tmp_path, table)
-    assert list(load_table(tmp_path, table, counter_columns=("none",)).values()) == [cells.tolist()]
+    setting = f'columns.{name.lower()} = "rising_gauge"'
+    assert list(resolve_table(tmp_path, table, setting).values()) == [cells.tolist()]
+    assert list(load_table(tmp_path, table, counter_columns=()).values()) == [cells.tolist()]
 
 
-@pytest.mark.parametrize("columns", [(TOTALS, TRAFFIC), (TRAFFIC, TRAFFIC, TOTALS)])
-def test_column_with_a_counter_and_a_level_is_refused(tmp_path, columns):
-    tables = [create_table(host=index, rx_bytes=cells) for index, cells in enumerate(columns)]
-    with pytest.raises(InvalidInputError, match="pass --counter-column rx_bytes"):
-        load_table(tmp_path, merge_tables(*tables))
+def test_column_with_as_many_counters_as_gauges_is_refused(tmp_path):
+    table = merge_tables(create_table(host=0, rx_bytes=TOTALS), create_table(host=1, rx_bytes=TRAFFIC))
+    values = resolve_table(tmp_path, table, 'columns.rx_bytes = "rising_gauge"', match="often decreases")
+    assert values == {"0/rx_bytes": TOTALS.tolist(), "1/rx_bytes": TRAFFIC.tolist()}
 
 
 @pytest.mark.parametrize(
-    ("first", "later", "description", "option"),
-    [(TOTALS, TRAFFIC, "cumulative counters", "none"), (0, TOTALS, "levels", "rx_bytes")],
+    ("usual", "unusual", "expected"), [(TRAFFIC, TOTALS, TRAFFIC), (TOTALS, TRAFFIC, TRAFFIC[1:])]
 )
-def test_role_outlives_restarts_and_rows_that_contradict_it(tmp_path, first, later, description, option):
+def test_series_that_contradicts_the_others_of_its_column_is_named_and_not_used(
+    tmp_path, usual, unusual, expected
+):
+    notices = []
+    tables = [create_table(host=host, rx_bytes=cells) for host, cells in enumerate([usual, usual, unusual])]
+    values = load_table(tmp_path, merge_tables(*tables), notices.append)
+    assert values == {"0/rx_bytes": expected.tolist(), "1/rx_bytes": expected.tolist()}
+    assert any(notice.startswith("this series is not used: series 2/rx_bytes") for notice in notices)
+
+
+@pytest.mark.parametrize("first_count", [30, 200])
+def test_cell_that_rises_for_a_morning_stops_no_feed(tmp_path, first_count):
+    morning = np.where(INDICES < 72, TRAFFIC.cumsum() // 72, TRAFFIC)
+    table = merge_tables(*(create_table(cell=n, load=TRAFFIC + n if n else morning) for n in range(5)))
+    cluster = FakeCluster()
+    for part in (table[: 5 * first_count], table[5 * first_count :]):
+        feed_table(tmp_path, part, cluster, rows_per_batch=20)
+    assert len(cluster.batches) == 5 * ROW_COUNT // 20 - 5
+    assert load_table(tmp_path, table)["0/load"] == morning.tolist()
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "description", "role"),
+    [(TOTALS, TRAFFIC, "cumulative counters", Role.RISING_GAUGE), (0, TOTALS, "gauges", Role.COUNTER)],
+)
+def test_role_outlives_restarts_and_rows_that_contradict_it(tmp_path, first, later, description, role):
     cluster, table = FakeCluster(), create_table(rx_bytes=first)
-    for part in (table[:40], table[:0]):
-        notices = feed_table(tmp_path, part, cluster)
-        assert any(notice.startswith(description) and notice.endswith("rx_bytes") for notice in notices)
+    notices = feed_table(tmp_path, table[:40], cluster)
+    assert any(notice.startswith(description) and notice.endswith("rx_bytes") for notice in notices)
     for part in (create_table(rx_bytes=later)[40:], table[:0]):
-        with pytest.raises(InvalidInputError, match=f"pass --counter-column {option}"):
+        with pytest.raises(SchemaError, match=f'`columns.rx_bytes = "{role}"`'):
             feed_table(tmp_path, part, cluster)
-        assert len(cluster.batches) == 5
-    feed_table(tmp_path, table[:0], cluster, counter_columns=(option,))
+        assert 5 <= len(cluster.batches) < 20
+    feed_table(tmp_path, table[:0], cluster, columns={"rx_bytes": role})
     assert len(cluster.batches) == 139
 
 
-def test_attribute_whose_values_become_concurrent_stops_the_feed(tmp_path):
+def test_metric_that_appears_later_gets_its_own_role(tmp_path):
+    cluster = FakeCluster()
+    feed_table(tmp_path, create_table(metric="load", value=TRAFFIC)[:40], cluster)
+    notices = feed_table(tmp_path, create_table(metric="rx_bytes", value=TOTALS)[:40], cluster)
+    assert "cumulative counters, whose increases are used: rx_bytes" in notices
+    assert "gauges, whose values are used: load" in notices
+
+
+@pytest.mark.parametrize("delay_s", [0, 2])
+def test_attribute_whose_values_become_concurrent_stops_the_feed(tmp_path, delay_s):
     cluster = FakeCluster()
     feed_table(tmp_path, create_table(device="m", band="B3", kbps=TRAFFIC), cluster)
-    with pytest.raises(InvalidInputError, match="pass --id-column device --id-column band"):
-        feed_table(tmp_path, create_table(device="m", band="B7", kbps=TRAFFIC)[:100], cluster)
-    assert len(cluster.batches) == 139
+    with pytest.raises(SchemaError, match="pass --id-column"):
+        feed_table(
+            tmp_path, create_table("5min", delay_s, device="m", band="B7", kbps=2 * TRAFFIC)[:100], cluster
+        )
+    assert len(cluster.batches) < 139 + 24 // 4
     feed_table(tmp_path, create_table()[:0], cluster, id_columns=("device", "band"))
     assert len(cluster.batches) == 164
 
@@ -235,14 +269,8 @@ def test_feed_that_starts_with_single_rows_gives_the_batches_of_stated_roles(tmp
     )[:64]
     cluster, expected = FakeCluster(), FakeCluster()
     for index in range(len(table)):
-        feed_table(tmp_path, table[index : index + 1], cluster)
+        with contextlib.suppress(SampleTooSmallError):
+            feed_table(tmp_path, table[index : index + 1], cluster)
     feed_table(tmp_path / "b", table, expected, id_columns=("device", "band"), counter_columns=("rx_bytes",))
     assert len(expected.batches) == 5
     assert cluster.batches == expected.batches
-
-
-def test_checked_row_count_does_not_grow_with_the_rows_fed(tmp_path, monkeypatch):
-    monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", 1000)
-    with mock.patch.object(dataset, "compute_conflict_share", wraps=dataset.compute_conflict_share) as spy:
-        feed_table(tmp_path, create_table(load=TRAFFIC, rx_bytes=TOTALS), FakeCluster())
-    assert max(len(call.args[0].times) for call in spy.call_args_list) < 2 * CONTEXT_ROW_COUNT

@@ -11,9 +11,9 @@ import pandas as pd
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-
 from livestage.feed.csv_reader.options import CsvOptions, DateOrder, DecimalMark
 from livestage.feed.csv_reader.tables import TableReader, infer_columns
+
 from livestage.feed.notices import Notices
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError

@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
+from livestage.feed.schema import Schema
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import compute_totals, compute_traffic, format_time, write_table
+from tests.forecasting.series_files import load_after_refusal
 
 TOTALS = compute_totals(600, 1e8)
 
@@ -39,9 +41,10 @@ def test_counter_is_one_series_across_a_label_change(tmp_path, offset, missed_co
 
 
 @pytest.mark.parametrize("offset", [10**12, -TOTALS[150]])
-def test_counter_that_jumps_at_a_label_change_is_refused(tmp_path, offset):
-    with pytest.raises(InvalidInputError, match="--id-column sysdescr"):
-        load_series(write_labeled_counter(tmp_path / "a.csv", offset))
+def test_counter_that_jumps_at_the_change_of_an_unknown_column_is_refused(tmp_path, offset):
+    path = write_labeled_counter(tmp_path / "a.csv", offset)
+    path.write_text(path.read_text().replace("sysDescr", "chassis"))
+    assert len(load_after_refusal(path, 'columns.chassis = "id"')) == 2
 
 
 def test_overlapping_exports_with_revised_last_rows_are_one_series(tmp_path):
@@ -63,7 +66,8 @@ def test_overlapping_exports_with_revised_last_rows_are_one_series(tmp_path):
     ("delay_s", "names"), [(0.1, ["ifInOctets"]), (2, ["ifInOctets"]), (2, ["ifInOctets", "ifHCInOctets"])]
 )
 def test_polls_that_load_delays_show_no_wraps(tmp_path, delay_s, names):
-    all_series = load_series(write_load_delayed_polls(tmp_path / "a.csv", delay_s, names))
+    path = write_load_delayed_polls(tmp_path / "a.csv", delay_s, names)
+    all_series = load_series(path, Schema(max_rate=None if "ifHCInOctets" in names else 12.5e6))
     assert [series.values.mean() for series in all_series] == pytest.approx([4e8] * len(names), rel=0.02)
 
 
@@ -81,7 +85,7 @@ def test_overlapping_exports_with_different_rounding_are_one_series(tmp_path, pa
 
 @pytest.mark.parametrize("name", ["ifHCInOctets", "load"])
 @pytest.mark.parametrize("daily_factor", [1, 30])
-def test_business_hours_with_a_daily_label_are_one_series_if_the_days_agree(tmp_path, name, daily_factor):
+def test_business_hours_with_a_daily_label_are_one_series(tmp_path, name, daily_factor):
     """Traffic rises from each morning to its evening, and continues during the night."""
     rates = [
         compute_traffic(index, 1e6 * daily_factor ** (index // 288)) * (1 + index % 288 / 30)
@@ -94,11 +98,7 @@ def test_business_hours_with_a_daily_label_are_one_series_if_the_days_agree(tmp_
         if 12 <= index % 288 < 120
     ]
     path = write_table(tmp_path / "a.csv", f"time,host,export,{name}", rows)
-    if daily_factor == 1:
-        assert [series.interval_s for series in load_series(path)] == [300]
-    else:
-        with pytest.raises(InvalidInputError, match="--id-column export"):
-            load_series(path)
+    assert [series.interval_s for series in load_series(path)] == [300]
 
 
 def test_archived_export_may_share_its_last_poll_with_the_current_one(tmp_path):

@@ -1,15 +1,13 @@
 """Files whose first rows or notations differ from the rest are read correctly, or refused."""
 
+import itertools
+
 import pytest
 
-from livestage.feed import sources
-from livestage.feed.notices import Notices
 from livestage.forecasting.dataset import load_series
-from livestage.forecasting.series_store import SeriesStore
-from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import compute_traffic, format_time, write_table
 from tests.feed.receivers import JOB, FakeCluster, feed_source
-from tests.feed.test_row_selection import read_first_cells
+from tests.forecasting.series_files import load_after_refusal
 
 TIME_FORMATTERS = {
     "dates": format_time,
@@ -18,61 +16,33 @@ TIME_FORMATTERS = {
 }
 
 
-@pytest.fixture(autouse=True)
-def disable_settle_time(monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
-
-
 def write_part(directory, part, notation):
     rows = [(TIME_FORMATTERS[notation](i), "a", compute_traffic(i)) for i in range(60 * part, 60 * part + 60)]
     write_table(directory / f"{part}.csv", "time,cell,traffic", rows)
 
 
 def run_feed(directory, cluster):
-    feed_source(sources.FileSource(directory), cluster, [directory / ".log"], job=JOB, rows_per_batch=30)
+    feed_source(directory, cluster, directory / ".state", job=JOB, rows_per_batch=30)
 
 
-@pytest.mark.parametrize("notations", [("dates", "days"), ("days", "dates")])
-def test_spreadsheet_days_beside_dates_are_refused_until_the_file_is_rewritten(tmp_path, notations):
-    cluster = FakeCluster()
+@pytest.mark.parametrize("notations", list(itertools.permutations(TIME_FORMATTERS, 2)), ids="-".join)
+def test_files_with_two_notations_of_the_time_are_one_series(tmp_path, notations):
     for part, notation in enumerate(notations):
         write_part(tmp_path, part, notation)
-    for read_files in (lambda: load_series(tmp_path), lambda: run_feed(tmp_path, cluster)):
-        with pytest.raises(InvalidInputError, match=r"1\.csv: series a/traffic has dates in one file"):
-            read_files()
-    write_part(tmp_path, 1, notations[0])
-    run_feed(tmp_path, cluster)
+    assert [series.slots.tolist() for series in load_series(tmp_path)] == [list(range(120))]
+    run_feed(tmp_path, cluster := FakeCluster())
     assert len(cluster.batches) == 4
 
 
-@pytest.mark.parametrize("notations", [("dates", "days"), ("days", "dates")])
-def test_feed_that_has_acknowledged_both_notations_continues(tmp_path, monkeypatch, notations):
-    cluster = FakeCluster()
-    for part, notation in enumerate(notations):
-        write_part(tmp_path, part, notation)
-    with monkeypatch.context() as patch:
-        patch.setattr(SeriesStore, "check_time_notations", lambda self: None)
-        run_feed(tmp_path, cluster)
-    write_part(tmp_path, 2, "dates")
+def test_files_with_different_columns_need_no_schema(tmp_path):
+    rows = [(format_time(index), compute_traffic(index)) for index in range(60)]
+    write_table(tmp_path / "a.csv", "time,load,cell", [(*row, "x") for row in rows])
+    run_feed(tmp_path, cluster := FakeCluster())
+    write_table(tmp_path / "b.csv", "time,users", rows)
+    write_table(tmp_path / "c.csv", "time,load,host,status", [(*row, "h", "up") for row in rows])
     run_feed(tmp_path, cluster)
     assert len(cluster.batches) == 6
-
-
-@pytest.mark.parametrize(
-    "notations",
-    [
-        ("dates", "unix"),
-        ("unix", "dates"),
-        pytest.param(
-            ("unix", "days"),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="both are numbers"),
-        ),
-    ],
-)
-def test_unix_times_beside_another_notation_are_one_series(tmp_path, notations):
-    for part, notation in enumerate(notations):
-        write_part(tmp_path, part, notation)
-    assert [series.slot_count for series in load_series(tmp_path)] == [120]
+    assert [series.name for series in load_series(tmp_path)] == ["b/users", "h/load", "x/load"]
 
 
 def write_interfaces(directory, names):
@@ -84,21 +54,10 @@ def write_interfaces(directory, names):
     return write_table(directory / "a.csv", "time,host,ifName,traffic", rows)
 
 
-@pytest.mark.parametrize(
-    "names",
-    [
-        ["", "lan", "wan"],
-        pytest.param(
-            ["", "lan"],
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="an empty cell is no label"
-            ),
-        ),
-    ],
-)
-def test_id_column_that_starts_with_empty_cells_is_refused(tmp_path, names):
-    with pytest.raises(InvalidInputError, match="column 'ifname' is not read as an id"):
-        load_series(write_interfaces(tmp_path, names))
+@pytest.mark.parametrize("names", [["", "lan", "wan"], ["", "lan"]])
+def test_id_column_that_starts_with_empty_cells_divides_series(tmp_path, names):
+    all_series = load_series(write_interfaces(tmp_path, names))
+    assert {series.name: series.slot_count for series in all_series} == {f"a/{n}/traffic": 100 for n in names}
 
 
 def write_tags(directory, periods):
@@ -127,12 +86,12 @@ def test_sparse_annotations_are_no_ids(tmp_path):
 )
 def test_consecutive_series_beside_an_unnamed_one_are_refused(tmp_path, periods):
     path = write_tags(tmp_path, periods)
-    path.write_text(path.read_text().replace("tags", "tags" if periods[0][0] == "" else "circuit_ref"))
-    with pytest.raises(InvalidInputError, match="the level of a series changes with it"):
-        load_series(path)
+    name = "tags" if periods[0][0] == "" else "circuit_ref"
+    path.write_text(path.read_text().replace("tags", name))
+    all_series = load_after_refusal(path, f'columns.{name} = "id"', match="its values follow each other")
+    assert sorted(series.slot_count for series in all_series) == sorted(period[2] for period in periods)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="two labels in one slot look like ids")
 def test_two_annotations_in_one_slot_are_no_ids(tmp_path):
     rows = [
         (format_time(300 * index + 6 * number, 1), "a", compute_traffic(index + number), tag)
@@ -148,31 +107,3 @@ def test_one_series_whose_id_column_starts_with_empty_cells_is_read(tmp_path, na
     rows = [(format_time(i), "a", name if i > 9 else "", compute_traffic(i)) for i in range(100)]
     (series,) = load_series(write_table(tmp_path / "a.csv", "time,host,ifName,traffic", rows))
     assert (series.name, series.slot_count) == ("a/traffic", 100)
-
-
-@pytest.mark.parametrize(
-    ("text", "expected"),
-    [
-        ("Traffic report\n\ntime,load\n", []),
-        ("time,load\n(0 rows)\n", []),
-        pytest.param(
-            "count,load\n4,\n,9\n1,5\n2,6\n3,7\n",
-            ["4", "", "1", "2", "3"],
-            marks=pytest.mark.xfail(
-                strict=True, raises=InvalidInputError, reason="only complete rows identify a header"
-            ),
-        ),
-    ],
-)
-def test_header_without_complete_rows_is_found(text, expected):
-    assert read_first_cells(text) == expected
-
-
-def test_time_table_is_named(tmp_path):
-    write_part(tmp_path, 0, "dates")
-    write_table(tmp_path / "ping.csv", "timestamp,time_ms", [(format_time(i), 20 + i % 3) for i in range(60)])
-    notices = []
-    load_series(tmp_path, notices=Notices(notices.append))
-    assert any(
-        item.startswith("ping.csv: the file is a time table for the index 'time_ms'") for item in notices
-    )

@@ -7,7 +7,6 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from livestage.feed import sources
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.forecast import iterate_forecasts
 from tests.feed.csv_files import compute_traffic, format_time, write_table
@@ -16,11 +15,6 @@ ECHO_FORECASTER = SimpleNamespace(
     options=SimpleNamespace(context_length=12, log_scale=False), predict_values=lambda history: history
 )
 ISO_PATTERN = "%Y-%m-%dT%H:%M:%SZ"
-
-
-@pytest.fixture(autouse=True)
-def disable_settle_time(monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
 
 
 def compute_forecasts(directory, header, rows):
@@ -190,7 +184,6 @@ def test_retried_poll_does_not_give_a_slot_to_a_rare_row_of_another_series(tmp_p
     assert {forecast[0].time for forecast in forecasts} == {"2024-01-01T23:55:00Z", "2024-01-01T00:00:00Z"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the failed poll seems to be 1 s early")
 def test_early_empty_row_has_its_slot_after_a_retry_between_late_polls(tmp_path):
     times = [1_704_067_200 + 300 * index + (index in (19, 21, 196)) for index in range(200)]
     rows = [(time, 5 + index % 7, 5 + index % 11 if index < 197 else "") for index, time in enumerate(times)]

@@ -1,11 +1,16 @@
 """Cells that differ in kind from those of the first rows, or of the first file."""
 
 from livestage.forecasting.dataset import load_series
-from tests.feed.csv_files import compute_totals, compute_traffic, format_time, write_table
-from tests.forecasting.test_time_notations import parametrize_trigger
+from tests.feed.csv_files import (
+    WITH_AND_WITHOUT_TRIGGER,
+    compute_totals,
+    compute_traffic,
+    format_time,
+    write_table,
+)
 
 
-@parametrize_trigger("2^32 - 1 is also a value of a counter")
+@WITH_AND_WITHOUT_TRIGGER
 def test_failed_poll_in_an_unsigned_32_bit_field_is_a_gap(tmp_path, has_trigger):
     cells = compute_totals(200, 1e6)
     cells[100] = 2**32 - 1 if has_trigger else -1
@@ -14,7 +19,7 @@ def test_failed_poll_in_an_unsigned_32_bit_field_is_a_gap(tmp_path, has_trigger)
     assert series.values.max() < 1.4e6
 
 
-@parametrize_trigger("a column without sampled cells counts as numeric")
+@WITH_AND_WITHOUT_TRIGGER
 def test_zone_column_that_starts_with_empty_cells_applies(tmp_path, has_trigger):
     rows = [(format_time(index), "" if has_trigger else "UTC", compute_traffic(index)) for index in range(3)]
     rows += [(format_time(index + 24), "CEST", compute_traffic(index)) for index in range(3, 100)]
@@ -22,7 +27,7 @@ def test_zone_column_that_starts_with_empty_cells_applies(tmp_path, has_trigger)
     assert series.slot_count == 100
 
 
-@parametrize_trigger("the checksums of an attribute's text are added to the numbers of an earlier file")
+@WITH_AND_WITHOUT_TRIGGER
 def test_text_of_a_numeric_attribute_is_no_value(tmp_path, has_trigger):
     for part, band in enumerate(["800", "L800"] if has_trigger else ["L800", "800"]):
         rows = [(format_time(i), "a", band, compute_traffic(i)) for i in range(60 * part, 60 * part + 60)]

@@ -4,9 +4,9 @@ import itertools
 
 import numpy as np
 import pytest
+from livestage.feed.csv_reader.options import CsvOptions
 
 from livestage.feed import sources
-from livestage.feed.csv_reader.options import CsvOptions
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import compute_traffic, format_rows, format_time, write_table

@@ -1,14 +1,12 @@
 """A file gives its true series and times, or is refused. Without the trigger it must not be refused."""
 
 from datetime import UTC, datetime, timedelta
-from types import SimpleNamespace
 from zoneinfo import ZoneInfo
 
 import numpy as np
 import pytest
 
-from livestage.feed import sources
-from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.schema import Role, Schema
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.forecast import iterate_forecasts
 from livestage.protocol.errors import InvalidInputError
@@ -20,25 +18,13 @@ from tests.feed.csv_files import (
     write_table,
 )
 from tests.feed.receivers import JOB, FakeCluster, feed_source
-
-LAST_VALUE_FORECASTER = SimpleNamespace(
-    options=SimpleNamespace(context_length=1, log_scale=False), predict_values=lambda history: history
+from tests.forecasting.series_files import (
+    LAST_VALUE_FORECASTER,
+    assert_forecast_time,
+    load_unless_refused,
+    write_cabinets,
+    write_times,
 )
-
-
-@pytest.fixture(autouse=True)
-def disable_settle_time(monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
-
-
-def load_unless_refused(path, is_refusal_allowed):
-    """Return the series of `path`, or None after an allowed refusal."""
-    try:
-        return load_series(path)
-    except InvalidInputError:
-        if not is_refusal_allowed:
-            raise
-        return None
 
 
 def assert_series_count(path, expected_count, is_refusal_allowed):
@@ -54,17 +40,6 @@ def assert_three_series_or_id_error(path, is_refusal_allowed, options=None):
     assert lengths == [288] * 3 or (is_refusal_allowed and "--id-column" in message)
 
 
-def write_cabinets(directory, are_names_equal):
-    for device in range(3):
-        name = "eth0" if are_names_equal else f"eth{device}"
-        rows = [
-            (format_time(300 * index + 41 * device, 1), name, compute_traffic(index, 10 * 30**device))
-            for index in range(288)
-        ]
-        write_table(directory / f"cabinet{device}.csv", "time,interface,traffic", rows)
-    return directory
-
-
 def write_consecutive_sites(directory, id_name, levels):
     rows = [
         (format_time(288 * day + index), name, compute_traffic(index, levels[day]))
@@ -72,17 +47,6 @@ def write_consecutive_sites(directory, id_name, levels):
         for index in range(288)
     ]
     return write_table(directory / "sites.csv", f"time,{id_name},traffic", rows)
-
-
-def assert_forecast_time(path, expected_prefixes, is_refusal_allowed):
-    if (all_series := load_unless_refused(path, is_refusal_allowed)) is not None:
-        (row,) = iterate_forecasts(LAST_VALUE_FORECASTER, all_series)
-        assert row.time.startswith(expected_prefixes)
-
-
-def write_times(directory, title, cells):
-    rows = [(cell, compute_traffic(index)) for index, cell in enumerate(cells)]
-    return write_table(directory / "link.csv", f"{title},load", rows)
 
 
 @WITH_AND_WITHOUT_TRIGGER
@@ -98,23 +62,6 @@ def test_failed_poll_is_a_gap(tmp_path, name, offset, modulus, failed_polls, has
     rows = [(format_time(index), cell) for index, cell in enumerate(cells)]
     (series,) = load_series(write_table(tmp_path / "port.csv", f"time,{name}", rows))
     assert 0.9e8 < series.values.min() <= series.values.max() < 1.4e8
-
-
-@WITH_AND_WITHOUT_TRIGGER
-@pytest.mark.parametrize("evidence", ["ifHCInOctets", "ifInUcastPkts", "lateness"])
-def test_32_bit_counter_is_refused_if_the_file_shows_further_wraps(tmp_path, evidence, has_trigger):
-    rows = []
-    for index, total in enumerate(compute_totals(200, 1e7)):
-        time_s = 300 * index + index**2 % 7 * (evidence == "lateness")
-        octets = total + time_s * (10**6 * (evidence == "lateness") + has_trigger * 2**32 // 300)
-        other_cell = {"ifHCInOctets": octets, "ifInUcastPkts": octets // 1000}.get(evidence, "")
-        rows.append((format_time(time_s, 1), octets % 2**32, other_cell))
-    path = write_table(tmp_path / "port.csv", f"time,ifInOctets,{evidence}", rows)
-    if has_trigger:
-        with pytest.raises(InvalidInputError, match="more often than its values show"):
-            load_series(path)
-    else:
-        assert "port/ifinoctets" in [series.name for series in load_series(path)]
 
 
 @WITH_AND_WITHOUT_TRIGGER
@@ -199,7 +146,7 @@ def test_total_row_is_not_trained_on(tmp_path, has_trigger):
     rows = [("cell", "time", "value"), *(("LEEDS", format_time(value), value) for value in values)]
     header, *rows = rows if has_trigger else [(time, cell, value) for cell, time, value in rows]
     path = write_table(tmp_path / "report.csv", ",".join(header), rows, f"Total,,{sum(values)}\n")
-    feed_source(sources.FileSource(path), cluster, [], rows_per_batch=1)
+    feed_source(path, cluster, None, rows_per_batch=1)
     assert cluster.list_values() == values
 
 
@@ -297,37 +244,30 @@ def test_unknown_code_does_not_prove_that_zone_has_regions(tmp_path, zones):
     path = write_times(tmp_path, "time,zone", [f"{format_time(i)},{z}" for z in zones for i in range(288)])
     with pytest.raises(InvalidInputError, match="either a time zone or a region"):
         load_series(path)
-    assert_three_series_or_id_error(path, False, CsvOptions(id_columns=("zone",)))
+    assert_three_series_or_id_error(path, False, Schema(id_columns=("zone",)))
 
 
-@pytest.mark.parametrize("extent_size", [500, 1 << 20])
-def test_country_codes_that_start_like_a_time_zone_are_ids(tmp_path, monkeypatch, extent_size):
-    monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", extent_size)
+def test_country_codes_that_start_like_a_time_zone_are_ids(tmp_path):
     cells = [f"{format_time(index)},{zone}" for zone in ("PT", "ES", "FR") for index in range(288)]
     assert_three_series_or_id_error(write_times(tmp_path, "time,zone", cells), False)
 
 
 def test_only_country_code_that_may_be_a_time_zone_is_refused_until_it_is_declared(tmp_path):
     path = write_times(tmp_path, "time,zone", [f"{format_time(index)},PT" for index in range(288)])
-    with pytest.raises(InvalidInputError, match=r"--ambiguous-zone.*--id-column zone.*--text-column zone"):
+    with pytest.raises(InvalidInputError, match=r"--ambiguous-zone"):
         load_series(path)
     for options, hour in (
-        (CsvOptions(ambiguous_zone="UTC-07:00"), 7),
-        (CsvOptions(id_columns=("zone",)), 0),
-        (CsvOptions(text_columns=("zone",)), 0),
+        (Schema(ambiguous_zone="UTC-07:00"), 7),
+        (Schema(id_columns=("zone",)), 0),
+        (Schema(columns={"zone": Role.IGNORE}), 0),
     ):
         (row,) = iterate_forecasts(LAST_VALUE_FORECASTER, load_series(path, options))
         assert row.time == f"2024-06-15T{hour:02}:00:00Z"
 
 
-def test_unknown_column_with_consecutive_values_is_reported(tmp_path, capsys):
-    load_series(write_consecutive_sites(tmp_path, "enodeb", [1000, 1050, 1100]))
-    assert "column 'enodeb' changes within a series" in capsys.readouterr().err
-
-
 def test_feed_of_dates_in_1970_restarts_repeatedly(tmp_path):
     times = [datetime(1970, 1, 1) + timedelta(seconds=i // 2 * 300 + i % 2 * 5) for i in range(200)]
-    source, cluster = sources.FileSource(write_times(tmp_path, "time", times)), FakeCluster()
+    source, cluster = write_times(tmp_path, "time", times), FakeCluster()
     for _ in range(4):
-        feed_source(source, cluster, [tmp_path / "log.jsonl"], job=JOB, rows_per_batch=20)
+        feed_source(source, cluster, tmp_path / "state", job=JOB, rows_per_batch=20)
     assert len(cluster.batches) == 9

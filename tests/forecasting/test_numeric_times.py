@@ -4,9 +4,9 @@ from datetime import date, timedelta
 
 import numpy as np
 import pytest
+from livestage.feed.csv_reader.options import CsvOptions, DateOrder
 
 from livestage.feed import sources
-from livestage.feed.csv_reader.options import CsvOptions, DateOrder
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.forecast import iterate_forecasts
 from livestage.protocol.errors import InvalidInputError

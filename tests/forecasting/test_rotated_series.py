@@ -2,10 +2,7 @@
 
 import pytest
 
-from livestage.feed.csv_reader.options import CsvOptions
-from livestage.feed.notices import Notices
-from livestage.feed.sources import FileSource
-from livestage.forecasting.dataset import SeriesDataset
+from livestage.forecasting.dataset import load_series
 
 
 @pytest.mark.parametrize(
@@ -22,5 +19,5 @@ def test_part_in_olddir_belongs_to_the_series_of_its_current_file(tmp_path, name
         (path := tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         rows = (f"{index},{index * 7 % 11}\n" for index in range(50 * part, 50 * part + 50))
         path.write_text("time,load\n" + "".join(rows))
-    all_series = SeriesDataset(CsvOptions(), Notices()).load_series(FileSource(tmp_path))
+    all_series = load_series(tmp_path)
     assert sorted(series.name for series in all_series) == expected

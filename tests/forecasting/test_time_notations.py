@@ -4,10 +4,10 @@ from datetime import date, datetime, timedelta
 
 import numpy as np
 import pytest
+from livestage.feed.csv_reader.options import DateOrder
 
 from livestage.feed import read_log, sources
 from livestage.feed.csv_reader import time_columns, times
-from livestage.feed.csv_reader.options import DateOrder
 from livestage.forecasting import time_scales
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError

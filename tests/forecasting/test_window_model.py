@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import itertools
 from pathlib import Path
 
 import numpy as np
@@ -14,9 +13,13 @@ from torch import nn
 
 from livestage.compute.manifest import build_manifest
 from livestage.compute.model import ModuleModel, split_sequential
-from livestage.feed.sources import FileSource
+from livestage.feed.files.opening import open_source
+from livestage.feed.notices import Notices
+from livestage.feed.schema import Schema
+from livestage.forecasting.batcher import create_batcher
 from livestage.forecasting.evaluation import load_forecaster
 from livestage.forecasting.jobs import create_forecaster_job
+from livestage.forecasting.proposal import propose_series
 from livestage.forecasting.window_model import WindowModel
 from livestage.forecasting.windows import build_window_batch, compute_normalization
 from livestage.protocol import hash_seed
@@ -26,7 +29,6 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 from tests.commands import read_json, run_command
 from tests.compute.composed import start_pipeline
-from tests.feed.receivers import create_test_batcher
 
 ROOT = Path(__file__).parents[2]
 EXAMPLE_DIRECTORY = ROOT / "examples" / "patchtst"
@@ -65,8 +67,10 @@ def data_path(tmp_path):
 
 
 def list_batches(job, data_path, count):
-    builders = create_test_batcher(job, time_column="time").iterate_fixed_batches(FileSource(data_path), 0.8)
-    return [build() for build in itertools.islice(builders, count)]
+    source = open_source(data_path, Schema(), Notices(), propose_series)
+    return list(
+        map(create_batcher(job, None, 0, Notices()).load_fixed_batches(source, 0.8), range(1, count + 1))
+    )
 
 
 def test_patchtst_trains_on_the_built_in_windows_and_beats_the_naive_forecast(

@@ -2,16 +2,10 @@
 
 import pytest
 
-from livestage.feed import sources
 from livestage.forecasting.dataset import load_series
-from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import compute_traffic, format_time, write_table
 from tests.feed.receivers import JOB, FakeCluster, feed_source
-
-
-@pytest.fixture(autouse=True)
-def disable_settle_time(monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
+from tests.forecasting.series_files import list_stored_values
 
 
 def write_part(directory, part, offline_rows=(), unit="%"):
@@ -40,23 +34,15 @@ def test_word_beside_percentages_is_a_gap(tmp_path, offline_rows, offline_part):
 
 
 @pytest.mark.parametrize(("offline_rows", "unit"), [(range(3), "%"), (range(3), ""), ([1], " ms")])
-@pytest.mark.parametrize("should_edit", [False, True])
-def test_feed_stops_at_a_value_column_that_starts_with_words(tmp_path, offline_rows, unit, should_edit):
-    def run_feed(**options):
-        source = sources.FileSource(tmp_path)
-        return feed_source(source, cluster, [tmp_path / ".log"], job=JOB, rows_per_batch=50, **options)[0]
-
+def test_feed_continues_with_a_file_whose_value_column_starts_with_words(tmp_path, offline_rows, unit):
+    (directory := tmp_path / "data").mkdir()
     cluster = FakeCluster()
-    write_part(tmp_path, 0, unit=unit)
-    write_part(tmp_path, 1, offline_rows, unit)
-    for read_files in (lambda: load_series(tmp_path), run_feed, run_feed):
-        with pytest.raises(InvalidInputError, match=r"part1\.csv.*--value-column cpu --value-column traffic"):
-            read_files()
-    if should_edit:
-        (path := tmp_path / "part1.csv").write_text(path.read_text().replace("offline", ""))
-    batcher = run_feed(value_columns=() if should_edit else ("cpu", "traffic"))
-    counts = {item.key: len(item.values) // 8 for item in batcher._dataset.store.export_observations()}
-    assert counts == {("a", "cpu"): 400 - len(offline_rows), ("a", "traffic"): 400}
+    for part in range(2):
+        write_part(directory, part, offline_rows if part else (), unit)
+        batcher, _ = feed_source(directory, cluster, tmp_path / "state", job=JOB, rows_per_batch=50)
+    expected = {"a/cpu": 400 - len(offline_rows), "a/traffic": 400}
+    assert {name: len(values) for name, values in list_stored_values(batcher).items()} == expected
+    assert count_observations(directory) == expected
     assert len(cluster.batches) == 8
 
 
@@ -75,7 +61,6 @@ def test_id_with_the_name_of_a_value_column_remains_an_id(tmp_path, header, cell
     assert sorted(count_observations(tmp_path).values()) == [50] * len(cells) + [200, 200]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other file has the column as a value")
 def test_only_file_that_starts_with_three_words_has_gaps(tmp_path):
     write_part(tmp_path, 0, range(3))
     assert count_observations(tmp_path) == {"a/cpu": 197, "a/traffic": 200}

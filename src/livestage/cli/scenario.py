@@ -19,6 +19,9 @@ def run_scenario(
     data: Annotated[
         Path | None, typer.Option(help="A CSV file or directory. Default: generated traffic.")
     ] = None,
+    schema: Annotated[
+        Path | None, typer.Option(help="A TOML file with keys of the schema of --data.")
+    ] = None,
     seed: Annotated[int | None, typer.Option(min=0, max=2**32 - 1, help="Replaces the file's seed.")] = None,
     store: Annotated[Store, typer.Option(help="The metadata store.")] = Store.ETCD,
     work_directory: Annotated[
@@ -54,6 +57,7 @@ def run_scenario(
     options = RunOptions(
         output_directory=output,
         data_path=data,
+        schema_path=schema,
         store=store.value,
         work_directory=work_directory,
         should_keep_disks=keep_disks,

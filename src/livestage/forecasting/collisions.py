@@ -9,8 +9,10 @@ from numpy.typing import NDArray
 from livestage.feed.schema import SchemaError, format_setting
 from livestage.forecasting.series import MIN_CONFLICT_COUNT, FloatArray
 
-FILE_WINDOW_LENGTH = 48
-"""Files collide if they take turns in half of this many consecutive observations."""
+WINDOW_LENGTH = 48
+MAX_COLLISION_SHARE = 0.4
+"""Of any `WINDOW_LENGTH` consecutive observations. Two series that share all their slots have 0.5."""
+CLOCK_CHANGE_S = 3600
 MAX_ROUNDING_ERROR = 0.005
 """Of a value with three significant digits."""
 MIN_JUMP_RATIO = 3.0
@@ -35,14 +37,8 @@ def check_files(name: str, offsets: FloatArray, values: FloatArray, file_labels:
     is_switch = file_labels[1:] != file_labels[:-1]
     if np.count_nonzero(is_switch) < MIN_CONFLICT_COUNT:
         return
-    differences, is_integer = np.abs(np.diff(values)), values == np.rint(values)
-    is_switch &= differences > MAX_ROUNDING_ERROR * np.abs(values[1:])
-    is_switch &= (differences >= 1) | (is_integer[1:] == is_integer[:-1])
     is_turn = _mark_returns(file_labels) | _mark_returns(file_labels // STEM_LABEL_COUNT)
-    is_collision = is_switch & (is_turn | (np.diff(offsets) == 0))
-    length = min(FILE_WINDOW_LENGTH, len(is_collision))
-    totals = np.append(0, np.cumsum(is_collision))
-    if 2 * (totals[length:] - totals[:-length]).max() >= length:
+    if _is_dense(is_switch & _mark_distinct(values) & (is_turn | (np.diff(offsets) == 0))):
         raise SchemaError(
             f"several files have different values of series {name} in the same period. They are separate "
             "series (--id-column file, with the other ids), or parts of one (--merge-files)",
@@ -52,29 +48,40 @@ def check_files(name: str, offsets: FloatArray, values: FloatArray, file_labels:
 
 
 def check_slots(name: str, times: FloatArray, offsets: FloatArray, values: FloatArray) -> None:
-    """Refuse different values at most times, or values that differ much more within slots than between them.
+    """Refuse different values at one time, or values that differ much more within slots than between them.
 
-    A repeated poll has another time, and a similar value.
+    A repeated poll has another time, and a similar value. Local time repeats one hour each year.
     """
-    is_shared, is_repeat = np.diff(offsets) == 0, np.diff(times) == 0
-    min_count = max(MIN_CONFLICT_COUNT, np.count_nonzero(~is_shared) // 2)
-    if np.count_nonzero(is_shared) < min_count:
+    is_shared = np.diff(offsets) == 0
+    if np.count_nonzero(is_shared) < MIN_CONFLICT_COUNT:
         return
-    differences = np.abs(np.diff(values))
-    is_repeat &= differences > MAX_ROUNDING_ERROR * np.abs(values[1:])
-    if np.count_nonzero(is_repeat) < min_count:
-        slot_differences = np.abs(np.diff(values[np.append(True, ~is_shared)]))
-        if (
-            not len(slot_differences)
-            or np.median(differences[is_shared]) <= MIN_JUMP_RATIO * slot_differences.mean()
-        ):
-            return
-    raise SchemaError(
-        f"series {name}: {len(values)} rows have only {1 + np.count_nonzero(~is_shared)} distinct times, and "
-        "rows with the same time have different values. If a column tells several series apart, pass "
-        "--id-column. If another column has the exact time, pass --time-column. Otherwise the rows can be averaged",
-        format_setting("duplicates", "mean"),
-    )
+    differences, is_repeat = np.abs(np.diff(values)), np.diff(times) == 0
+    slot_differences = np.abs(np.diff(values[np.append(True, ~is_shared)]))
+    is_jump = differences > MIN_JUMP_RATIO * (slot_differences.mean() if len(slot_differences) else 0)
+    is_collision = _mark_distinct(values) & (is_repeat | (is_shared & is_jump))
+    if _is_dense(is_collision) and (
+        np.ptp(times[1:][is_collision]) > CLOCK_CHANGE_S or is_shared.mean() > 1 / 3
+    ):
+        raise SchemaError(
+            f"series {name}: {len(values)} rows have only {1 + np.count_nonzero(~is_shared)} distinct times, "
+            "and rows with the same time have different values. If a column tells several series apart, pass "
+            "--id-column. If another column has the exact time, pass --time-column. Otherwise the rows can "
+            "be averaged",
+            format_setting("duplicates", "mean"),
+        )
+
+
+def _mark_distinct(values: FloatArray) -> NDArray[np.bool_]:
+    """Mark the consecutive values that differ by more than their rounding."""
+    differences, is_integer = np.abs(np.diff(values)), values == np.rint(values)
+    is_rounded = (differences < 1) & (is_integer[1:] != is_integer[:-1])
+    return np.asarray((differences > MAX_ROUNDING_ERROR * np.abs(values[1:])) & ~is_rounded)
+
+
+def _is_dense(is_collision: NDArray[np.bool_]) -> bool:
+    length = min(WINDOW_LENGTH, len(is_collision))
+    totals = np.append(0, np.cumsum(is_collision))
+    return bool((totals[length:] - totals[:-length]).max() >= MAX_COLLISION_SHARE * length)
 
 
 def _mark_returns(labels: NDArray[np.uint32]) -> NDArray[np.bool_]:

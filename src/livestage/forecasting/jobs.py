@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from livestage.feed.schema import load_schema
 from livestage.forecasting.options import (
     FORECASTER_MODEL,
     ForecasterOptions,
@@ -113,7 +114,9 @@ def create_dense_job(
     )
 
 
-def iterate_batches(job: JobConfig, data_path: Path | None, seed: int) -> Iterator[bytes]:
+def iterate_batches(
+    job: JobConfig, data_path: Path | None, seed: int, schema_path: Path | None = None
+) -> Iterator[bytes]:
     """Return endless, deterministic batches from the CSV file or directory, or from synthetic traffic.
 
     The data is read and checked by this call, not by the first iteration.
@@ -122,7 +125,8 @@ def iterate_batches(job: JobConfig, data_path: Path | None, seed: int) -> Iterat
         return iterate_series_batches(job, generate_traffic(seed), seed)
     from livestage.forecasting.dataset import load_series
 
-    return iterate_series_batches(job, load_series(Path(data_path)), seed)
+    schema = load_schema(schema_path) if schema_path else None
+    return iterate_series_batches(job, load_series(Path(data_path), schema), seed)
 
 
 def iterate_series_batches(

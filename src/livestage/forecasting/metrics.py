@@ -44,7 +44,7 @@ class MetricRoles:
         """By `get_role_key`: the length of the series that last caused a check of the whole metric."""
 
     def decide_roles(self, schema: Schema) -> None:
-        """Decide and check the metrics that have no role. One that rarely changes is decided by the others."""
+        """Decide and check the metrics without a role. The others decide one that rarely changes."""
         for role_key in sorted(self.members, key=self._count_changes, reverse=True):
             if get_stated_role(self._index.get_key(self.members[role_key][0]), schema) is Role.VALUE:
                 for series_index in self._select_members(role_key):

@@ -117,7 +117,7 @@ class SeriesStore:
         self.counts[series] = counts - evicted_counts
         self._starts[series] += evicted_counts
         self._capacities[series] -= evicted_counts
-        return np.greater_equal(final_offsets, np.repeat(evicted_counts, added_counts))
+        return np.asarray(final_offsets >= np.repeat(evicted_counts, added_counts))
 
     def _reserve_capacity(self, series: IndexArray, counts: IndexArray) -> None:
         """Move the segments that cannot hold `counts` to the end of the arrays, or all to new arrays."""

@@ -52,6 +52,7 @@ _SWITCH_INTERVAL_S = 0.001
 class RunOptions:
     output_directory: Path
     data_path: Path | None = None
+    schema_path: Path | None = None
     store: StoreKind = "etcd"
     work_directory: Path | None = None
     """Where the nodes' data directories go. By default, into `output_directory`."""
@@ -118,7 +119,9 @@ class ScenarioRunner:
 
     def _create_workload(self) -> tuple[JobConfig, Iterator[bytes]]:
         job = create_scenario_job(self._scenario)
-        return job, iterate_batches(job, self._options.data_path, self._scenario.seed)
+        return job, iterate_batches(
+            job, self._options.data_path, self._scenario.seed, self._options.schema_path
+        )
 
     def _inject_faults(self, recorder: Recorder, injector: Injector) -> None:
         """Called at time 0. A subclass can block here, to inject faults that depend on the status."""
