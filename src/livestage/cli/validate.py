@@ -4,15 +4,15 @@ import re
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
-from livestage.cli.csv_options import DEFAULT_CSV_OPTIONS, TextColumnOption, add_csv_options
+from livestage.cli.csv_options import DEFAULT_SCHEMA, add_csv_options
+from livestage.cli.feed import create_job_batcher, select_proposer
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import escape_text, print_json
 from livestage.cli.repetition import run_periodically
-from livestage.feed.csv_reader.options import CsvOptions
 from livestage.feed.notices import Notices, print_notice
+from livestage.feed.schema import Schema
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
 
@@ -48,23 +48,22 @@ def validate_model(
     timeout_s: Annotated[
         float, typer.Option("--timeout", min=1, help="Seconds for one call of the model on a holder.")
     ] = 300.0,
-    csv_options: CsvOptions = DEFAULT_CSV_OPTIONS,
-    text_column: TextColumnOption = None,
+    stated_schema: Schema = DEFAULT_SCHEMA,
     is_json: JsonOption = False,
 ) -> None:
     """Measure the loss and the model's metrics on held-out data, on the fleet, while training continues."""
+    from livestage.feed.files.opening import check_path, open_source
     from livestage.feed.model_updates import check_model_code
-    from livestage.feed.sources import Source, open_source
-    from livestage.forecasting.batcher import create_batcher
 
     if not 0 <= train_fraction < 1:
         raise InvalidInputError(f"--train-fraction is {train_fraction}, expected a value in [0, 1)")
-    csv_options = msgspec.structs.replace(csv_options, text_columns=tuple(text_column or ()))
-    opened_source = open_source(source)
+    check_path(source)
 
-    def build_batches(manifest: JobManifest, rows: Source) -> list[bytes]:
-        batcher = create_batcher(manifest.config, csv_options, rows_per_batch, seed, Notices())
-        batcher.may_columns_differ = bool(manifest.revision or client.get_predecessor_job_ids())
+    def build_batches(manifest: JobManifest) -> list[bytes]:
+        has_earlier_model = bool(manifest.revision or client.get_predecessor_job_ids())
+        batcher = create_job_batcher(manifest.config, rows_per_batch, seed, Notices(), has_earlier_model)
+        proposer = select_proposer(batcher, stated_schema, manifest.config)
+        rows = open_source(source, stated_schema, batcher.notices, proposer)
         return batcher.build_validation_batches(rows, train_fraction, batch_count)
 
     manifest: JobManifest
@@ -74,7 +73,7 @@ def validate_model(
         nonlocal manifest, batches
         check_model_code(current, manifest)
         if (current.config.model, current.config.options) != (manifest.config.model, manifest.config.options):
-            manifest, batches = current, build_batches(current, open_source(source))
+            manifest, batches = current, build_batches(current)
         return batches
 
     def validate_once() -> None:
@@ -96,5 +95,5 @@ def validate_model(
     with create_client(config) as client:
         manifest = client.get_current_manifest()
         check_model_code(manifest)
-        batches = build_batches(manifest, opened_source)
+        batches = build_batches(manifest)
         run_periodically(validate_once, every_s)

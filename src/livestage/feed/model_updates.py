@@ -74,6 +74,10 @@ class ModelTracker:
         self._batcher = batcher
         self._create_batcher = create_batcher
 
+    def describe_model(self) -> str:
+        """Return the job and the revision whose model builds the batches."""
+        return f"{self._manifest.job_id}/{self._manifest.revision or 0}"
+
     def refresh_model(self, timeout_s: float) -> bool:
         """Return whether the model was replaced. Raises `ModelCodeError` if the code has changed."""
         earlier, current = self._manifest, self._get_manifest(timeout_s)

@@ -99,12 +99,14 @@ class FeedState:
     def __init__(self, path: Path | None, predecessor_paths: Iterable[Path] = ()) -> None:
         """Without `path`, nothing is stored. A new file starts as a copy of the first predecessor's."""
         self.path = path
+        self.is_inherited = False
         with contextlib.ExitStack() as resources, self._convert_errors():
             self._database = resources.enter_context(contextlib.closing(self._open_database(path)))
             if not self._execute("SELECT 1 FROM properties").fetchone():
                 for other_path in list(filter(Path.exists, predecessor_paths))[:1]:
                     with contextlib.closing(self._open_database(other_path)) as other:
                         other.backup(self._database)
+                    self.is_inherited = True
             self.properties = self._read_property("properties", Properties) or Properties()
             self._stored_properties = self._encode_value(self.properties)
             self._records = _StoredMapping("files", self._read_items("files", FileRecord))

@@ -38,6 +38,7 @@ class Stream(abc.ABC):
 
     def run(self, cursor: str | None) -> None:
         """Continue after `cursor`. Rows that complete no batch are left for the next run."""
+        self._source.prepare_schema()
         self._resume(cursor)
         for chunk in self._source.read_chunks(self._read_positions):
             self._state.properties.schema = self._source.schema

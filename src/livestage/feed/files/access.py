@@ -49,6 +49,10 @@ class ListedFile(NamedTuple):
     is_link: bool
 
 
+def escape_name(name: str) -> str:
+    return os.fsencode(name).decode(errors="backslashreplace")
+
+
 def list_files(path: Path, notices: Notices) -> dict[str, ListedFile]:
     """Return the file, or the CSV files under the directory. A file with several names is listed once."""
     skipped_names: list[str] = []
@@ -58,7 +62,7 @@ def list_files(path: Path, notices: Notices) -> dict[str, ListedFile]:
     is_directory = path.is_dir()
     entries = _iterate_entries(path, "", skipped_names) if is_directory else [(path.is_symlink(), path.name)]
     for is_link, raw_name in sorted(entries):
-        name = os.fsencode(raw_name).decode(errors="backslashreplace")
+        name = escape_name(raw_name)
         if name in files:
             raise InvalidInputError(f"{path} has two files whose escaped name is {name}; rename one")
         file_path = os.path.join(path, raw_name) if is_directory else str(path)

@@ -29,7 +29,7 @@ class FileSource(CsvInput):
         self, path: Path, schema: Schema, notices: Notices, options: ReadOptions, index: FileIndex
     ) -> None:
         super().__init__(str(path), schema, notices, options)
-        self._path = path
+        self.path = path
         self._history = ScanHistory(index, options.declarations)
         self._doubt_times: dict[str, float] = {}
 
@@ -64,7 +64,7 @@ class FileSource(CsvInput):
                 raise next(iter(scan.errors.values()))
 
     def _list_files(self) -> dict[str, ListedFile]:
-        return list_files(self._path, self.notices)
+        return list_files(self.path, self.notices)
 
     def _has_raced(self, scan: Scan) -> bool:
         is_changed = any(isinstance(error, FileChangedError) for error in scan.errors.values())

@@ -1,0 +1,93 @@
+"""Runs a producer's stream from a path: it opens the state file, settles the schema, and resumes."""
+
+import contextlib
+import csv
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec import structs
+
+from livestage.feed.batcher import Batcher, SeriesBatcher
+from livestage.feed.files.access import escape_name
+from livestage.feed.files.csv_input import ReadOptions
+from livestage.feed.files.identity import Declarations
+from livestage.feed.files.opening import create_source
+from livestage.feed.migration import migrate_stream
+from livestage.feed.proposer.proposal import SeriesProposer
+from livestage.feed.row_batcher import RowBatcher
+from livestage.feed.row_stream import RowStream
+from livestage.feed.rows import RejectedRow, append_rejected_rows
+from livestage.feed.schema import Schema
+from livestage.feed.schema_options import merge_schemas
+from livestage.feed.series_stream import SeriesStream
+from livestage.feed.source import Source
+from livestage.feed.state import FeedState
+from livestage.feed.stream import ResumeOptions, Stream
+from livestage.feed.submission import Submitter
+
+REJECTED_ROWS_SUFFIX = ".rejected.csv"
+
+
+class StreamOptions(NamedTuple):
+    stated_schema: Schema = Schema()
+    propose_series: SeriesProposer | None = None
+    should_follow: bool = False
+    declarations: Declarations = Declarations()
+    resume: ResumeOptions = ResumeOptions()
+    state_paths: Sequence[tuple[Path, int | None]] = ()
+    """The producer's state file in this job, and then in each predecessor with its last sequence number."""
+
+
+def open_state(state_paths: Sequence[tuple[Path, int | None]]) -> FeedState:
+    """Call it before the `Submitter` asks for the cursor, so that no earlier feed still advances that."""
+    paths = [path for path, _ in state_paths]
+    return FeedState(paths[0] if paths else None, paths[1:])
+
+
+def feed_stream(
+    path: Path, batcher: Batcher, submitter: Submitter, state: FeedState, options: StreamOptions
+) -> Stream:
+    """Return when the source has ended."""
+    assert isinstance(batcher, RowBatcher | SeriesBatcher)
+    stored, records = state.properties.schema, state.index.records
+    schema = options.stated_schema if stored is None else merge_schemas(stored, options.stated_schema)
+    if schema != stored:
+        records.update({name: structs.replace(record, signature=None) for name, record in records.items()})
+    source_path = escape_name(str(path.absolute()))
+    if state.is_inherited and source_path != state.properties.source_path:
+        records.clear()  # A successor's new input may reuse the names of the old one.
+    state.properties.source_path = source_path
+    on_rejected = state.path and _create_rejection_writer(state.path.with_suffix(REJECTED_ROWS_SUFFIX))
+    read_options = ReadOptions(
+        options.propose_series, schema == stored, True, options.should_follow, options.declarations, on_rejected
+    )
+    source = create_source(path, schema, batcher.notices, read_options, state.index)
+    cursor = submitter.resumed_cursor or migrate_stream(source, batcher, submitter, state, options.state_paths)
+    stream = create_stream(source, batcher, submitter, state, options.resume)
+    stream.run(cursor)
+    return stream
+
+
+def create_stream(
+    source: Source, batcher: Batcher, submitter: Submitter, state: FeedState, options: ResumeOptions
+) -> Stream:
+    """`source` may be any implementation. Pass `submitter.resumed_cursor` to the result's `run`."""
+    if isinstance(batcher, SeriesBatcher):
+        return SeriesStream(source, batcher, submitter, state, options)
+    assert isinstance(batcher, RowBatcher)
+    return RowStream(source, batcher, submitter, state, options)
+
+
+def _create_rejection_writer(path: Path) -> Callable[[list[RejectedRow]], None]:
+    """A file that is read again rejects its rows again. Each is written once."""
+    written: set[int] = set()
+    with contextlib.suppress(FileNotFoundError, csv.Error), path.open(encoding="utf-8", newline="") as file:
+        written.update(hash((row[1], row[-1])) for row in csv.reader(file) if len(row) > 1)
+
+    def write_rows(rows: list[RejectedRow]) -> None:
+        keyed = {hash((str(row.line_number), row.text)): row for row in rows}
+        append_rejected_rows(path, [row for key, row in keyed.items() if key not in written])
+        written.update(keyed)
+
+    return write_rows
