@@ -17,10 +17,10 @@ def build_series(times, values, role=Role.GAUGE):
     return grids.build_series("a", grids.create_grid("a", times.astype(float), SECONDS), values, role)
 
 
-def build_regular_series(values):
+def build_regular_series(values, metric="load"):
     """Read `values` as a counter if they cannot be a gauge."""
     times, values = START_TIME + 300 * np.arange(len(values)), values.astype(float)
-    is_counter = find_contradiction("a", Role.GAUGE, Sample(times, values)) is not None
+    is_counter = find_contradiction(metric, Role.GAUGE, Sample(times, values)) is not None
     return build_series(times, values, Role.COUNTER32 if is_counter else Role.GAUGE)
 
 
@@ -84,7 +84,7 @@ def test_counter_increase_is_scaled_after_a_late_poll_and_a_gap_after_missed_one
 
 def test_mostly_idle_counter_is_recognized():
     errors = np.random.default_rng(0).random(500) < 0.1
-    assert build_regular_series(np.cumsum(errors)).values.tolist() == errors[1:].tolist()
+    assert build_regular_series(np.cumsum(errors), "errors").values.tolist() == errors[1:].tolist()
 
 
 GAUGES = {

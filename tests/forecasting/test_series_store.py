@@ -66,7 +66,8 @@ class Stream:
 
     def add_rows(self, *parts):
         for rows in parts:
-            for build_batch, self.cursor in self.batcher.add_rows(rows, SCHEMA):
+            for build_batch, cursor in self.batcher.add_rows(rows, SCHEMA):
+                self.cursor = cursor
                 self.batches.append(build_batch())
         return self
 

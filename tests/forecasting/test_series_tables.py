@@ -200,7 +200,7 @@ def test_rising_series_is_a_counter_only_by_its_name_or_an_option(tmp_path, is_l
         index=False
     )
     setting = f'{"metrics" if is_long else "columns"}.disk_used = "rising_gauge"'
-    all_series = load_after_refusal(write_text(tmp_path, text), setting, match="disk_used.* only rises")
+    all_series = load_after_refusal(write_text(tmp_path, text), setting, match=r"disk_used.* only rises")
     assert [series.values.tolist() for series in all_series] == [totals, VALUES[1:]]
     all_series = load_text(tmp_path, text, counter_columns=("ifinoctets",))
     assert [series.values.tolist() for series in all_series] == [totals, VALUES[1:]]
@@ -261,7 +261,7 @@ def test_influx_export_has_a_series_per_field_and_tag_set(tmp_path, has_annotati
     text = "".join(line for line in text.splitlines(True) if has_annotations or line[0] != "#")
     assert {series.name: series.values.tolist() for series in load_text(tmp_path, text)} == {
         "sent/a/net/value": VALUES,
-        "sent/a/net,lane=1/value": VALUES[::-1],
+        "sent/a/1/net/value": VALUES[::-1],
         "sent/b/net/value": VALUES[:30],
     }
 

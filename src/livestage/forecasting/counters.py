@@ -45,11 +45,14 @@ def compute_increases(times: FloatArray, values: FloatArray, can_wrap: bool) -> 
     is_wrap = wrapped <= MAX_WRAP_RATE_RATIO * _compute_highest_increases(times, values, decreases)
     increases[decreases] = np.where(is_wrap & (values[decreases + 1] > 0), wrapped, np.nan)
     # A failed poll looks like a reset, but the next change restores the counter's whole total.
-    for index in np.flatnonzero(np.isnan(increases[changes])):
-        reset, end = changes[index], changes[index + 1] + 1 if index + 1 < len(changes) else len(increases)
-        was_rising = values[reset] > values[max(reset - 1, 0)]
-        if values[end] >= values[reset] or (was_rising and values[reset + 1] <= 0):
-            increases[reset:end] = np.nan
+    is_reset = np.isnan(increases[changes])
+    resets, ends = changes[is_reset], np.append(changes + 1, len(increases))[1:][is_reset]
+    was_rising = values[resets] > values[np.maximum(resets - 1, 0)]
+    is_restored = (values[ends] >= values[resets]) | (was_rising & (values[resets + 1] <= 0))
+    start_counts, end_counts = (
+        np.bincount(item[is_restored], minlength=len(values)) for item in (resets, ends)
+    )
+    increases[np.cumsum(start_counts - end_counts)[:-1] > 0] = np.nan
     if len(changes) and values[0] <= 0:
         highest_increase = np.nanmax(increases[changes[1:]], initial=1)
         if increases[changes[0]] > MAX_FIRST_INCREASE_RATIO * highest_increase:

@@ -40,26 +40,27 @@ class MetricRoles:
         self._get_sample = get_sample
         self._notices = notices
         self._is_stream = is_stream
+        self._reported_keys: set[str] = set()
         self._checked_counts: dict[str, int] = {}
         """By `get_role_key`: the length of the series that last caused a check of the whole metric."""
 
     def decide_roles(self, schema: Schema) -> None:
         """Decide and check the metrics without a role. The others decide one that rarely changes."""
-        for role_key in sorted(self.members, key=self._count_changes, reverse=True):
-            if get_stated_role(self._index.get_key(self.members[role_key][0]), schema) is Role.VALUE:
-                for series_index in self._select_members(role_key):
-                    self.get_checked_role(series_index, schema)
+        keys = {role_key: self._index.get_key(members[0]) for role_key, members in self.members.items()}
+        open_keys = [role_key for role_key in keys if get_stated_role(keys[role_key], schema) is Role.VALUE]
+        for role_key in sorted(open_keys, key=self._count_changes, reverse=True):
+            self._decide_role(keys[role_key], schema)
+        for series_index in (index for role_key in open_keys for index in self._select_members(role_key)):
+            self.get_checked_role(series_index, schema)
 
     def get_checked_role(self, series_index: int, schema: Schema) -> Role | None:
         """Return `None` for a series that is not used. Raises `SchemaError`."""
         key, sample = self._index.get_key(series_index), self._get_sample(series_index)
         role_key, count = get_role_key(key), len(sample.values)
-        if (role := get_stated_role(key, schema)) is Role.VALUE:
-            role = self.decided.get(role_key) or self._decide_role(key, schema) or role
-        if role in (Role.GAUGE, Role.RISING_GAUGE):
-            self._notices.report_names("gauges, whose values are used", [_get_metric(key)])
-        elif role in COUNTER_ROLES:
-            self._notices.report_names("cumulative counters, whose increases are used", [_get_metric(key)])
+        if (role := self._get_role(key, schema)) is Role.VALUE:
+            role = self._decide_role(key, schema) or role
+        if role_key not in self._reported_keys and role is not Role.VALUE:
+            self._report_roles(schema)
         if (error := self._find_error(series_index, role, schema)) is None:
             return role
         can_wait = self._is_stream and len(self.members) > 1 and count < MAX_UNDECIDED_OBSERVATIONS
@@ -74,6 +75,20 @@ class MetricRoles:
             self._checked_counts[role_key] = min(count, MAX_UNDECIDED_OBSERVATIONS * 16)
         self._notices.report_once(f"this series is not used: {error}", ("unused series", series_index))
         return None
+
+    def _report_roles(self, schema: Schema) -> None:
+        gauges, cumulative = list[str](), list[str]()
+        for role_key in sorted(self.members.keys() - self._reported_keys):
+            key = self._index.get_key(self.members[role_key][0])
+            if (role := self._get_role(key, schema)) is not Role.VALUE:
+                (cumulative if role in COUNTER_ROLES else gauges).append(_get_metric(key))
+                self._reported_keys.add(role_key)
+        self._notices.report_names("cumulative counters, whose increases are used", cumulative, 100)
+        self._notices.report_names("gauges, whose values are used", gauges, 100)
+
+    def _get_role(self, key: SeriesKey, schema: Schema) -> Role:
+        role = get_stated_role(key, schema)
+        return self.decided.get(get_role_key(key), role) if role is Role.VALUE else role
 
     def _decide_role(self, key: SeriesKey, schema: Schema) -> Role | None:
         role_key, metric = get_role_key(key), _get_metric(key)

@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 from msgspec import structs
 
 from livestage.feed.notices import Notices
-from livestage.feed.proposer.names import CALENDAR_NAME, TIME_NAME
+from livestage.feed.proposer.names import CALENDAR_NAME, COMMENT_NAME, TIME_NAME
 from livestage.feed.proposer.proposal import MAX_SAMPLE_BYTES, SampleRows
 from livestage.feed.schema import VALUE_ROLES, Role, SampleTooSmallError, Schema, SchemaError, format_setting
 from livestage.forecasting import hidden_ids
@@ -46,7 +46,6 @@ _ATTRIBUTE_NAME = re.compile(
     r"((src|dst|source|destination|switch)_?)?(asn|pci)(_?(id|no|number|index))?|band|carrier|channel"
 )
 _TEXT_ATTRIBUTE_NAME = re.compile(r"if_?alias|zone|rack|peer|city|country|antenna|technology|protocol")
-_COMMENT_NAME = re.compile(r"(.*_)?(note|comment|remark|description|annotation)s?")
 _STATE_NAME = re.compile(
     r"stat(e|us)|mod(e|ulation)|version|firmware|release|label|class|level|phase|profile|plan|tier|event|alarm|"
     r"severity|quality|speed|capacity|weather|season|year|quarter|week|day|month|shift|peak|anomal|descr|export|"
@@ -114,13 +113,14 @@ class _Table:
 
 def propose_series(schema: Schema, samples: Sequence[SampleRows], notices: Notices) -> Schema:
     """See `SeriesProposer`."""
-    is_first = not schema.layouts or VALUE_ROLES.isdisjoint(schema.columns.values())
+    has_all_layouts = len({sample.titles for sample in samples}) >= len(schema.layouts)
+    is_first = has_all_layouts and VALUE_ROLES.isdisjoint(schema.columns.values())
     samples = [sample for sample in samples if not sample.rows.is_time_table and len(sample.rows)]
     groups: dict[frozenset[str], list[SampleRows]] = {}
     for sample in samples:
         groups.setdefault(frozenset(sample.cells.column_names), []).append(sample)
     tables = [_Table(group, schema.has_dates()) for group in groups.values()]
-    _check_stated_names(schema, {*schema.columns, *(name for table in tables for name in table.names)})
+    _check_counter_names(schema, {*schema.columns, *(name for table in tables for name in table.names)})
     roles, kinds = dict(schema.columns), set()
     for table in tables:
         proposed = _decide_ids(
@@ -138,17 +138,17 @@ def propose_series(schema: Schema, samples: Sequence[SampleRows], notices: Notic
     if tables and VALUE_ROLES.isdisjoint(roles.values()):
         raise InvalidInputError(f"none of the columns {list(roles)} has values; pass --value-column")
     schema = structs.replace(schema, columns=roles)
-    if is_first and schema.file_id is None and _Kind.TAG in kinds and _Kind.ID not in kinds:
+    if has_all_layouts and schema.file_id is None and _Kind.TAG in kinds and _Kind.ID not in kinds:
         schema = structs.replace(schema, file_id=True)
     return _decide_metrics(schema, samples, notices, is_first)
 
 
-def _check_stated_names(schema: Schema, names: set[str]) -> None:
+def _check_counter_names(schema: Schema, names: set[str]) -> None:
     has_metrics = any(METRIC_KIND.fullmatch(get_id_kind(name)) for name in names)
-    for key in ("id_columns", "value_columns", *["counter_columns"] * (not has_metrics)):
-        if names and (unknown := sorted(set(getattr(schema, key) or ()) - names)):
-            option = f"--{key[:-1].replace('_', '-')}"
-            raise InvalidInputError(f"{option} (`{key}`) is {unknown[0]!r}, expected one of {sorted(names)}")
+    if not has_metrics and (unknown := sorted(set(schema.counter_columns or ()) - names)):
+        raise SchemaError(
+            f"counter_columns (--counter-column) has {unknown[0]!r}, but the columns are {sorted(names)}"
+        )
 
 
 def _find_kind(table: _Table, name: str, schema: Schema, roles: dict[str, Role]) -> _Kind:
@@ -158,6 +158,7 @@ def _find_kind(table: _Table, name: str, schema: Schema, roles: dict[str, Role])
         return _Kind.VALUE
     if name in roles:
         is_tag = any(pattern.fullmatch(name) for pattern in (_TAG_NAME, _TEXT_TAG_NAME, _ATTRIBUTE_NAME))
+        is_tag &= name != "measurement"  # InfluxDB's tags identify the device too.
         return _Kind.UNUSED if roles[name] is not Role.ID else _Kind.TAG if is_tag else _Kind.ID
     kind = _find_named_kind(table, name)
     if kind is _Kind.VALUE and schema.value_columns is not None:
@@ -176,7 +177,7 @@ def _find_named_kind(table: _Table, name: str) -> _Kind:
         return _Kind.TAG
     if _ATTRIBUTE_NAME.fullmatch(name) or (not is_number and _TEXT_ATTRIBUTE_NAME.fullmatch(name)):
         return _Kind.ATTRIBUTE
-    if _COMMENT_NAME.fullmatch(name) or (_TIME_FRACTION_NAME.fullmatch(name) and len(table.numbers) > 1):
+    if COMMENT_NAME.fullmatch(name) or (_TIME_FRACTION_NAME.fullmatch(name) and len(table.numbers) > 1):
         return _Kind.LABEL
     if is_number:
         return _Kind.VALUE
@@ -252,7 +253,7 @@ def _check_hidden_ids(table: _Table, names: list[str], kinds: dict[str, _Kind]) 
             continue
         rows = table.order if is_text else table.order[~np.isnan(table.numbers[name][table.order])]
         if measurements := [table.numbers[other][rows] for other in value_names if other != name]:
-            is_label = is_text and not _COMMENT_NAME.fullmatch(name) and table.compute_share(name, ".") >= 0.5
+            is_label = is_text and not COMMENT_NAME.fullmatch(name) and table.compute_share(name, ".") >= 0.5
             shares[name] = hidden_ids.compute_conflict_share(column, is_label, table.has_dates, measurements)
             if not _is_description(name) and hidden_ids.has_consecutive_series(column, is_text, measurements):
                 consecutive_names.append(name)
@@ -267,7 +268,7 @@ def _check_hidden_ids(table: _Table, names: list[str], kinds: dict[str, _Kind]) 
 
 
 def _is_description(name: str) -> bool:
-    return bool(_STATE_NAME.search(name) or _COMMENT_NAME.fullmatch(name))
+    return bool(_STATE_NAME.search(name) or COMMENT_NAME.fullmatch(name))
 
 
 def _create_id_error(name: str, other_role: Role, problem: str) -> SchemaError:

@@ -110,7 +110,9 @@ def classify_trend(times: FloatArray, values: FloatArray) -> Trend:
         return Trend.UNKNOWN
     steps = np.diff(values)
     # Any sequence is a counter that wraps in every interval, so only a wrap from high to low is evidence.
-    is_reset = (steps < 0) & ~(compute_increases(times, values, can_wrap=True) < -steps)
+    is_reset = steps < 0
+    if MODULUS / 2 < values.max() < MODULUS:
+        is_reset &= ~(compute_increases(times, values, can_wrap=True) < -steps)
     increase_count, reset_count = np.count_nonzero(steps > 0), np.count_nonzero(is_reset)
     dip_count = np.count_nonzero(is_reset & (values[1:] > values[:-1] / 2))
     has_many_resets = reset_count * MIN_INCREASES_PER_RESET > increase_count
