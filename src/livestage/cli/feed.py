@@ -143,7 +143,10 @@ def list_state_paths(
 
     job_ids = client.get_predecessor_job_ids()
     sequences = dict(zip(job_ids, client.get_predecessor_sequences(producer), strict=False))
-    return [(state_directory / key / f"{producer}{STATE_SUFFIX}", sequences.get(key)) for key in (job_id, *job_ids)]
+    return [
+        (state_directory / key / f"{producer}{STATE_SUFFIX}", sequences.get(key))
+        for key in (job_id, *job_ids)
+    ]
 
 
 def iterate_cursors(client: "Client", producer: str) -> Iterator[str]:
@@ -175,7 +178,13 @@ def select_proposer(batcher: "Batcher", stated: Schema, job: "JobConfig") -> "Se
 
     if isinstance(batcher, SeriesBatcher):
         return propose_series
-    keys = (stated.time_column, stated.id_columns, stated.value_columns, stated.counter_columns, stated.file_id)
+    keys = (
+        stated.time_column,
+        stated.id_columns,
+        stated.value_columns,
+        stated.counter_columns,
+        stated.file_id,
+    )
     if any(key is not None for key in keys):
         raise InvalidInputError(
             "--time-column, --id-column, --value-column, --counter-column and --merge-files apply to the "
@@ -306,7 +315,9 @@ def feed_batches(
             check_resubmission(client, manifest, root, producer, is_producer_stated)
             state_paths = list_state_paths(client, manifest.job_id, root, producer)
             has_earlier_model = bool(manifest.revision) or len(state_paths) > 1
-            resume_options = resume_options._replace(iterate_cursors=partial(iterate_cursors, client, producer))
+            resume_options = resume_options._replace(
+                iterate_cursors=partial(iterate_cursors, client, producer)
+            )
         create_batcher = partial(
             create_job_batcher,
             rows_per_batch=rows_per_batch,
@@ -338,7 +349,9 @@ def feed_batches(
             feed_steps(batches, submitter, steps, tracker.describe_model if client else str, stop)
         else:
             declarations = Declarations(tuple(new_file or ()), tuple(continue_file or ()))
-            options = StreamOptions(stated_schema, proposer, follow, declarations, resume_options, state_paths)
+            options = StreamOptions(
+                stated_schema, proposer, follow, declarations, resume_options, state_paths
+            )
             stream = feed_stream(path, batcher, submitter, state, options)
             stream.check_usable()
             if row_count := stream.get_waiting_row_count():

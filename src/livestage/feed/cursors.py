@@ -91,7 +91,9 @@ class PositionTable:
             if (size := size + len(msgspec.json.encode({partition: position}))) > MAX_CURSOR_BYTES:
                 break
             recent[partition] = position
-        evicted = {key: self.positions[key] for key in sorted((self._unstored | self._changed) - recent.keys())}
+        evicted = {
+            key: self.positions[key] for key in sorted((self._unstored | self._changed) - recent.keys())
+        }
         self._changed, self._unstored = set(), set(recent)
         return RowsCursor(self.digest, dict(reversed(recent.items()))), evicted
 

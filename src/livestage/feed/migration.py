@@ -132,7 +132,9 @@ def parse_read_log(path: Path, last_sequence: int) -> ReadLog | None:
 def _parse_version_1(lines: Sequence[bytes], last_sequence: int) -> ReadLog:
     files: dict[str, LoggedFile] = {}
     batches = [msgspec.json.decode(line, type=tuple[int, list[tuple[str, int, bytes]]]) for line in lines]
-    for name, count, digest in (item for number, items in batches if number <= last_sequence for item in items):
+    for name, count, digest in (
+        item for number, items in batches if number <= last_sequence for item in items
+    ):
         file = files.setdefault(name, LoggedFile(name))
         file.submitted_count += count
         file.ranges.append((count, digest))
@@ -163,7 +165,9 @@ def _parse_checkpoint(checkpoint: dict[str, Any], updates: list[Any], last_seque
 
 def _extend_checksums(checksums: list[int], columns: Columns) -> list[int]:
     arrays = (columns[name] for name in sorted(columns))
-    data = ("\0".join([*array, ""]).encode() if array.dtype == object else array.tobytes() for array in arrays)
+    data = (
+        "\0".join([*array, ""]).encode() if array.dtype == object else array.tobytes() for array in arrays
+    )
     return list(map(zlib.crc32, data, itertools.chain(checksums, itertools.repeat(0))))
 
 
@@ -205,7 +209,11 @@ class Migration:
         cursor: Cursor
         if isinstance(batcher := self._batcher, SeriesBatcher):
             batcher.resume_stream(SeriesCursor(), (), self._source.schema)
-            series = self._convert_series(batcher, log) if log and log.is_complete else self._count_batches(batcher)
+            series = (
+                self._convert_series(batcher, log)
+                if log and log.is_complete
+                else self._count_batches(batcher)
+            )
             cursor = WindowsCursor(series)
         else:
             self._convert_files(log) if log and log.is_complete else self._compare_batches(batcher)
@@ -221,7 +229,10 @@ class Migration:
         if log and log.checkpoint:
             source.schema = override_keys(create_stated_schema(**log.checkpoint["options"]), source.schema)
             stored = log.checkpoint["batcher_state"][1]
-            if self._is_series != ("observations" in stored or any(len(item) > 5 for item in stored)) and stored:
+            if (
+                self._is_series != ("observations" in stored or any(len(item) > 5 for item in stored))
+                and stored
+            ):
                 raise SourceChangedError("the read log is that of another kind of model")
             if not self._is_series:
                 parts = [*map(LoggedRows.decode, stored), *(r for f in log.files for r in f.unsubmitted_rows)]
@@ -323,7 +334,11 @@ class Migration:
         new_names, unmatched = [name for name in files if name not in logged_names], []
         for logged in sorted(logged_files, key=LoggedFile.is_removed):
             related = groups.get(self._rotations.get_current_name(logged.name), [])
-            moved = [] if logged.is_removed() else [inode_names.get(logged.position and logged.position[1][0] or -1), *new_names]
+            moved = (
+                []
+                if logged.is_removed()
+                else [inode_names.get(logged.position and logged.position[1][0] or -1), *new_names]
+            )
             names = [name for name in dict.fromkeys([logged.name, *related, *moved]) if name in files]
             if name := next((name for name in names if self._is_same_file(logged, files[name])), None):
                 self._continue_file(logged, files.pop(name))
@@ -332,9 +347,13 @@ class Migration:
         for logged, related in unmatched:
             # A part that the log lacks is from a later rotation.
             is_rotated = not self._rotations.is_rotated(logged.name)
-            names = [n for n in related if n in files and (n == logged.name or (is_rotated and n in new_names))]
+            names = [
+                n for n in related if n in files and (n == logged.name or (is_rotated and n in new_names))
+            ]
             names = [] if logged.is_removed() else [n for n in names if not declarations.is_new(n)]
-            declared = [name for name in files if declarations.is_continued(name) and name in (*names, *new_names)]
+            declared = [
+                name for name in files if declarations.is_continued(name) and name in (*names, *new_names)
+            ]
             if name := next(iter(declared or (names if self._is_series and logged.ranges else ())), None):
                 self._continue_file(logged, files.pop(name))
             elif names and not self._is_series and any(next(self._read_file(files[n]), None) for n in names):
@@ -357,7 +376,9 @@ class Migration:
         checksum = 0
         with open_file(file) as opened:
             for offset in range(0, content[0], MAX_BLOCK_BYTES):
-                checksum = zlib.crc32(opened.read_bytes(offset, min(MAX_BLOCK_BYTES, content[0] - offset)), checksum)
+                checksum = zlib.crc32(
+                    opened.read_bytes(offset, min(MAX_BLOCK_BYTES, content[0] - offset)), checksum
+                )
         return bool(checksum == content[1])
 
     def _has_anchor(self, anchor: list[Any] | None, file: ListedFile) -> bool:
@@ -375,7 +396,9 @@ class Migration:
             hasher = blake3.blake3()
             for name in sorted(parts[0] if parts else ()):
                 values = np.concatenate([part[name] for part in parts])
-                hasher.update(msgspec.json.encode(values.tolist()) if values.dtype == object else values.tobytes())
+                hasher.update(
+                    msgspec.json.encode(values.tolist()) if values.dtype == object else values.tobytes()
+                )
             if hasher.digest(_V1_DIGEST_BYTES) != digest:
                 return False
         for chunk in queue.take_rows(0 if logged.ranges else logged.submitted_count):
@@ -428,7 +451,9 @@ class Migration:
         for index, rows in enumerate(map(self._convert_rows, parts)):
             offsets = np.arange(1, len(rows) + 1)
             partition = f"removed-{self._sequence}-{index}"
-            self._state.append_chunk(Chunk(partition, Position(), rows, offsets, np.zeros(len(rows), np.uint64)))
+            self._state.append_chunk(
+                Chunk(partition, Position(), rows, offsets, np.zeros(len(rows), np.uint64))
+            )
 
     def _convert_rows(self, logged: LoggedRows) -> Rows:
         schema, times, names = self._source.schema, None, list(logged.columns)
@@ -437,7 +462,10 @@ class Migration:
             times = self._convert_times(logged.columns[time_name])
             logged, times = logged.select_rows(np.isfinite(times)), times[np.isfinite(times)]
             names = [name for name in names if schema.columns.get(name, Role.IGNORE) is not Role.IGNORE]
-        arrays = {name: pa.array(logged.columns[name], from_pandas=logged.columns[name].dtype.kind == "M") for name in names}
+        arrays = {
+            name: pa.array(logged.columns[name], from_pandas=logged.columns[name].dtype.kind == "M")
+            for name in names
+        }
         return Rows(
             logged.source_name,
             logged.line_numbers,
@@ -453,7 +481,9 @@ class Migration:
         if times.dtype.kind == "M":
             return np.where(np.isnat(times), np.nan, times.astype(np.int64) / 1e6)
         schema = self._source.schema
-        formats = {item for layout in schema.layouts for item in schema.resolve_layout(layout).time_formats or ()}
+        formats = {
+            item for layout in schema.layouts for item in schema.resolve_layout(layout).time_formats or ()
+        }
         if INDEX_FORMAT in formats:
             return times
         return np.asarray(np.fmax.reduce([NUMERIC_FORMATS[name](times) for name in ("unix", "spreadsheet")]))
@@ -495,7 +525,9 @@ def migrate_stream(
 
 def parse_batch_range(text: str) -> tuple[int, int]:
     parts = text.split("x")
-    if len(parts) != 2 or not all(part.isascii() and part.isdigit() and 0 < len(part.lstrip("0")) < 19 for part in parts):
+    if len(parts) != 2 or not all(
+        part.isascii() and part.isdigit() and 0 < len(part.lstrip("0")) < 19 for part in parts
+    ):
         raise InvalidInputError(f"--earlier-batches is {text!r}, expected COUNTxROWS, such as 100x32")
     return int(parts[0]), int(parts[1])
 
@@ -512,7 +544,9 @@ def migrate_steps(
     if not (sequence and size) or submitter.resumed_cursor is not None:
         return 0
     if (stated_count := sum(count for count, _ in stated_ranges)) > sequence:
-        raise InvalidInputError(f"--earlier-batches has {stated_count} batches, but the producer has submitted {sequence}")
+        raise InvalidInputError(
+            f"--earlier-batches has {stated_count} batches, but the producer has submitted {sequence}"
+        )
     ranges, paths = list(stated_ranges), (path.with_suffix(BATCH_SIZES_SUFFIX) for path in state_paths)
     if not ranges and (path := next(filter(os.path.exists, paths), None)):
         try:
@@ -528,7 +562,9 @@ def migrate_steps(
         stop = start + row_count
     if stated_ranges or (ranges and has_earlier_model):
         return stop
-    if stop <= batches.row_count and submitter.has_batch(batches.build_batch(sequence, start, stop), sequence):
+    if stop <= batches.row_count and submitter.has_batch(
+        batches.build_batch(sequence, start, stop), sequence
+    ):
         return stop
     raise SourceChangedError(
         f"batch {sequence} of these rows is not the one that an earlier release submitted",

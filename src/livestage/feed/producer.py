@@ -60,10 +60,17 @@ def feed_stream(
     state.properties.source_path = source_path
     on_rejected = state.path and _create_rejection_writer(state.path.with_suffix(REJECTED_ROWS_SUFFIX))
     read_options = ReadOptions(
-        options.propose_series, schema == stored, True, options.should_follow, options.declarations, on_rejected
+        options.propose_series,
+        schema == stored,
+        True,
+        options.should_follow,
+        options.declarations,
+        on_rejected,
     )
     source = create_source(path, schema, batcher.notices, read_options, state.index)
-    cursor = submitter.resumed_cursor or migrate_stream(source, batcher, submitter, state, options.state_paths)
+    cursor = submitter.resumed_cursor or migrate_stream(
+        source, batcher, submitter, state, options.state_paths
+    )
     stream = create_stream(source, batcher, submitter, state, options.resume)
     stream.run(cursor)
     return stream

@@ -18,7 +18,12 @@ class RowStream(Stream):
     batcher: RowBatcher
 
     def __init__(
-        self, source: Source, batcher: RowBatcher, submitter: Submitter, state: FeedState, options: ResumeOptions
+        self,
+        source: Source,
+        batcher: RowBatcher,
+        submitter: Submitter,
+        state: FeedState,
+        options: ResumeOptions,
     ) -> None:
         super().__init__(source, submitter, state, batcher.notices, options)
         self.batcher = batcher
@@ -43,7 +48,10 @@ class RowStream(Stream):
         for chunk_id, chunk in self._state.read_chunks():
             if not len(chunk):
                 self._declare_partition(chunk)
-            elif (count := chunk.count_rows_before(read.get(chunk.partition, Position()))) in (None, len(chunk)):
+            elif (count := chunk.count_rows_before(read.get(chunk.partition, Position()))) in (
+                None,
+                len(chunk),
+            ):
                 self._state.delete_chunks([chunk_id])
             else:
                 self._queue.append((chunk_id, chunk.slice_rows(count or 0)))
@@ -52,7 +60,9 @@ class RowStream(Stream):
             statuses = self._source.check_partitions(table.positions, read)
             discarded = self._select_discarded(partitions, statuses)
             if discarded:
-                self._notices.report_once(f"discarded {self._rewind_partitions(discarded)} rows of removed files")
+                self._notices.report_once(
+                    f"discarded {self._rewind_partitions(discarded)} rows of removed files"
+                )
             self._rewind_partitions({key for key in partitions if not statuses.get(key, True)})
         self._queued_count = sum(len(chunk) for _, chunk in self._queue)
         self._submit_queue()
@@ -137,12 +147,16 @@ class RowStream(Stream):
             self._state.write_positions(self._submitter.progress.last_sequence + 1, evicted)
             self._state.commit()
         try:
-            self._submitter.submit_next(partial(self.batcher.build_batch, [c.rows for c in chunks]), lambda _: cursor)
+            self._submitter.submit_next(
+                partial(self.batcher.build_batch, [c.rows for c in chunks]), lambda _: cursor
+            )
         except ModelCodeError:
             raise
         except InvalidInputError as error:
             stored = [(chunk_id, chunk.partition) for chunk_id, chunk in itertools.chain(items, self._queue)]
-            self._reject_rows(error, stored, self._find_invalid_partitions(chunks), {c.partition for c in chunks})
+            self._reject_rows(
+                error, stored, self._find_invalid_partitions(chunks), {c.partition for c in chunks}
+            )
 
     def _find_invalid_partitions(self, chunks: list[Chunk]) -> set[str]:
         """Return those that cause the error of a batch, as far as that can be determined."""

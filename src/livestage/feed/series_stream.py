@@ -25,7 +25,12 @@ class SeriesStream(Stream):
     batcher: SeriesBatcher
 
     def __init__(
-        self, source: Source, batcher: SeriesBatcher, submitter: Submitter, state: FeedState, options: ResumeOptions
+        self,
+        source: Source,
+        batcher: SeriesBatcher,
+        submitter: Submitter,
+        state: FeedState,
+        options: ResumeOptions,
     ) -> None:
         super().__init__(source, submitter, state, batcher.notices, options)
         self.batcher = batcher
@@ -84,7 +89,9 @@ class SeriesStream(Stream):
     def _add_rows(self, chunk: Chunk) -> None:
         self._advance_position(chunk)
         try:
-            self._submit_batches(self.batcher.add_rows(chunk.rows if len(chunk) else None, self._source.schema))
+            self._submit_batches(
+                self.batcher.add_rows(chunk.rows if len(chunk) else None, self._source.schema)
+            )
         except ModelCodeError:
             raise
         except InvalidInputError as error:

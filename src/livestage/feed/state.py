@@ -127,7 +127,9 @@ class FeedState:
         for mapping in (self._records, self._heads):
             for key in mapping.changed_keys:
                 if key in mapping:
-                    self._execute(f"REPLACE INTO {mapping.table} VALUES (?, ?)", key, self._encode_value(mapping[key]))
+                    self._execute(
+                        f"REPLACE INTO {mapping.table} VALUES (?, ?)", key, self._encode_value(mapping[key])
+                    )
                 else:
                     self._execute(f"DELETE FROM {mapping.table} WHERE name = ?", key)
             mapping.changed_keys.clear()
@@ -145,7 +147,9 @@ class FeedState:
     def read_positions(self, last_sequence: int) -> Iterator[tuple[str, Position]]:
         """Yield those that were stored up to that batch, oldest first. Delete the later ones."""
         self._execute("DELETE FROM positions WHERE sequence > ?", last_sequence)
-        for partition, value in self._execute("SELECT partition, value FROM positions ORDER BY sequence, rowid"):
+        for partition, value in self._execute(
+            "SELECT partition, value FROM positions ORDER BY sequence, rowid"
+        ):
             yield partition, self._decode_value(value, Position)
 
     def replace_positions(self, sequence: int, positions: Mapping[str, Position]) -> None:
@@ -154,7 +158,9 @@ class FeedState:
 
     def write_positions(self, sequence: int, positions: Mapping[str, Position]) -> None:
         for partition, position in positions.items():
-            self._execute("REPLACE INTO positions VALUES (?, ?, ?)", partition, sequence, self._encode_value(position))
+            self._execute(
+                "REPLACE INTO positions VALUES (?, ?, ?)", partition, sequence, self._encode_value(position)
+            )
             self._execute(
                 "DELETE FROM positions WHERE partition = ?1 AND sequence < "
                 "(SELECT max(sequence) FROM positions WHERE partition = ?1 AND sequence < ?2)",
@@ -183,7 +189,9 @@ class FeedState:
         positions = next(values, None)
         return msgspec.msgpack.decode(positions, type=dict[str, Position]) if positions else {}, values
 
-    def write_series(self, positions: Mapping[str, Position], encode_parts: Callable[[], Iterable[bytes]]) -> int:
+    def write_series(
+        self, positions: Mapping[str, Position], encode_parts: Callable[[], Iterable[bytes]]
+    ) -> int:
         """Replace the observations, which include all stored chunks. Return their size."""
         size = 0
         for table in ("series", "chunks"):
@@ -211,7 +219,9 @@ class FeedState:
                 for statement in (*_TABLES.split(";"), f"PRAGMA user_version = {STATE_FORMAT_VERSION}"):
                     database.execute(statement)
             elif version != STATE_FORMAT_VERSION:
-                raise InvalidInputError(f"{path} has format version {version}, expected {STATE_FORMAT_VERSION}")
+                raise InvalidInputError(
+                    f"{path} has format version {version}, expected {STATE_FORMAT_VERSION}"
+                )
             database.commit()
             resources.pop_all()
         return database

@@ -46,10 +46,14 @@ def feed_steps(
     """Submit batches until the producer has `step_count`. Without a cursor, the last one ended at `stop`."""
     progress, size = submitter.progress, batches.rows_per_batch
     if submitter.resumed_cursor is not None:
-        last, sequence = decode_cursor(submitter.resumed_cursor, StepsCursor, progress.producer), progress.last_sequence
+        last, sequence = (
+            decode_cursor(submitter.resumed_cursor, StepsCursor, progress.producer),
+            progress.last_sequence,
+        )
         stop = last.stop
         if last.model == get_model() and (
-            stop > batches.row_count or _compute_digest(batches.build_batch(sequence, last.start, stop)) != last.digest
+            stop > batches.row_count
+            or _compute_digest(batches.build_batch(sequence, last.start, stop)) != last.digest
         ):
             raise create_mismatch_error(submitter, sequence)
 
@@ -59,7 +63,9 @@ def feed_steps(
     while progress.last_sequence < step_count:
         start = batches.get_next_start(stop, size)
         stop = start + size
-        submitter.submit_next(partial(batches.build_batch, progress.last_sequence + 1, start, stop), create_cursor)
+        submitter.submit_next(
+            partial(batches.build_batch, progress.last_sequence + 1, start, stop), create_cursor
+        )
 
 
 def create_mismatch_error(submitter: Submitter, sequence: int) -> SourceChangedError:

@@ -77,7 +77,11 @@ class Stream(abc.ABC):
         return removed & self._state.properties.invalid_partitions or removed
 
     def _reject_rows(
-        self, error: InvalidInputError, chunks: Iterable[tuple[int, str]], invalid: set[str], suspect: set[str]
+        self,
+        error: InvalidInputError,
+        chunks: Iterable[tuple[int, str]],
+        invalid: set[str],
+        suspect: set[str],
     ) -> NoReturn:
         """Delete the stored rows of the `invalid` partitions that exist, so that they can be corrected.
 

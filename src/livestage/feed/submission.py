@@ -97,7 +97,9 @@ class Submitter:
         """Whether the job confirms that its acknowledged batch `sequence` is `batch`. It stores nothing."""
         try:
             producer = self.progress.producer
-            self._repeat_attempt(lambda limit: self._receiver.submit_batch(batch, producer, sequence, limit), sequence)
+            self._repeat_attempt(
+                lambda limit: self._receiver.submit_batch(batch, producer, sequence, limit), sequence
+            )
         except (ConflictError, InvalidInputError):
             return False
         return True

@@ -120,7 +120,9 @@ class Identifier:
         self._earlier_names: dict[str, list[str]] = {}
         for name, partition in self._earlier.items():
             self._earlier_names.setdefault(partition, []).append(name)
-        self.rotations = Rotations([*names, *self._earlier], )
+        self.rotations = Rotations(
+            [*names, *self._earlier],
+        )
         self._holders: dict[str, list[str]] = {}
         """The listed files that have each partition's rows."""
         self._kept: set[str] = set()
