@@ -41,10 +41,9 @@ def test_counter_is_one_series_across_a_label_change(tmp_path, offset, missed_co
 
 
 @pytest.mark.parametrize("offset", [10**12, -TOTALS[150]])
-def test_counter_that_jumps_at_the_change_of_an_unknown_column_is_refused(tmp_path, offset):
+def test_counter_that_jumps_at_a_label_change_is_refused(tmp_path, offset):
     path = write_labeled_counter(tmp_path / "a.csv", offset)
-    path.write_text(path.read_text().replace("sysDescr", "chassis"))
-    assert len(load_after_refusal(path, 'columns.chassis = "id"')) == 2
+    assert len(load_after_refusal(path, 'columns.sysdescr = "id"')) == 2
 
 
 def test_overlapping_exports_with_revised_last_rows_are_one_series(tmp_path):

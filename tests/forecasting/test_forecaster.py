@@ -149,6 +149,19 @@ def test_forecast_command_continues_each_series_in_its_unit(tmp_path, capsys, lo
     }
 
 
+def test_schema_file_applies_to_forecast_and_to_a_scenario_s_batches(tmp_path, capsys):
+    snapshot = save_constant_forecaster(tmp_path / "snapshot", [0, 0, 0])
+    table = pd.DataFrame({"step": range(96), "disk_used": np.arange(96) ** 2})
+    table.to_csv(data_path := tmp_path / "a.csv", index=False)
+    with pytest.raises(InvalidInputError, match="rising_gauge"):
+        iterate_batches(create_forecaster_job(), data_path, 0)
+    (schema_path := tmp_path / "schema.toml").write_text('columns.disk_used = "rising_gauge"')
+    assert next(iterate_batches(create_forecaster_job(), data_path, 0, schema_path))
+    with pytest.raises(SystemExit, match="0"):
+        main(["forecast", str(snapshot), "--data", str(data_path), "--schema", str(schema_path)])
+    assert capsys.readouterr().out.splitlines()[1] == f"a/disk_used,96,{95.0**2}"
+
+
 def test_snapshot_alone_rebuilds_an_expert_model(tmp_path):
     job = create_forecaster_job(2, expert_count=3, hidden_width=[8, 12], horizon=5, attention_width=6)
     model = load_model(job)

@@ -186,7 +186,7 @@ def test_second_id_column_with_an_unknown_name_is_never_merged(tmp_path, labels,
     if isinstance(labels[0], str) and not delay_s:
         all_series = load_text(tmp_path, text, value_columns=value_columns)
     else:
-        with pytest.raises(InvalidInputError, match='`columns.lane = "id"`'):
+        with pytest.raises(InvalidInputError, match=r'`columns.lane = "id"`'):
             load_text(tmp_path, text, value_columns=value_columns)
         all_series = load_text(tmp_path, text, value_columns=value_columns, columns={"lane": Role.ID})
     assert [series.values.tolist() for series in all_series] == [VALUES, VALUES[::-1]]
@@ -274,3 +274,31 @@ def test_influx_1_export_has_a_series_per_tag_set(tmp_path):
         for host in "ab"
     ]
     assert [series.values.tolist() for series in load_text(tmp_path, "".join(blocks))] == [VALUES, VALUES]
+
+
+def test_stated_interval_averages_faster_polls(tmp_path):
+    (series,) = load_text(tmp_path, CLEAN, interval=3 * 3600)
+    assert (series.interval_s, series.slot_count) == (3 * 3600, 25)
+    assert series.values[1] == VALUES[3]
+
+
+def test_rows_with_one_time_are_averaged_only_on_request(tmp_path):
+    text = CLEAN + format_table(value=lambda number: 3 * number).partition("\n")[2]
+    (series,) = load_after_refusal(write_text(tmp_path, text), 'duplicates = "mean"')
+    assert series.values.tolist() == [2 * number for number in VALUES]
+
+
+def test_metric_of_a_long_table_can_be_ignored(tmp_path):
+    table = pd.DataFrame({"time": TIMES, "Load": VALUES, "Users": VALUES}).melt("time", var_name="metric")
+    all_series = load_text(tmp_path, table.to_csv(index=False), metrics={"users": Role.IGNORE})
+    assert list_values(all_series) == {"Load/value": VALUES}
+
+
+def test_time_tables_that_disagree_are_refused(tmp_path):
+    write_text(tmp_path, pd.DataFrame({"id_time": range(72), "bytes": VALUES}).to_csv(index=False))
+    for name, times in (("a", TIMES), ("b", TIMES[1:])):
+        pd.DataFrame({"id_time": range(len(times)), "time": times}).to_csv(
+            tmp_path / f"{name}.csv", index=False
+        )
+    with pytest.raises(InvalidInputError, match="two dates for the index 0"):
+        load_series(tmp_path)

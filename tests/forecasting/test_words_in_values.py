@@ -2,6 +2,7 @@
 
 import pytest
 
+from livestage.feed.schema import SchemaError
 from livestage.forecasting.dataset import load_series
 from tests.feed.csv_files import compute_traffic, format_time, write_table
 from tests.feed.receivers import JOB, FakeCluster, feed_source
@@ -55,10 +56,15 @@ def test_feed_continues_with_a_file_whose_value_column_starts_with_words(tmp_pat
     ],
 )
 def test_id_with_the_name_of_a_value_column_remains_an_id(tmp_path, header, cells):
-    write_part(tmp_path, 0)
     rows = [(format_time(index), "b", cell, compute_traffic(index)) for index in range(50) for cell in cells]
     write_table(tmp_path / "parts.csv", header, rows)
-    assert sorted(count_observations(tmp_path).values()) == [50] * len(cells) + [200, 200]
+    assert list(count_observations(tmp_path).values()) == [50] * len(cells)
+    write_part(tmp_path, 0)
+    if "cpu" in header:
+        with pytest.raises(SchemaError, match="column 'cpu'"):
+            load_series(tmp_path)
+    else:
+        assert sorted(count_observations(tmp_path).values()) == [50] * len(cells) + [200, 200]
 
 
 def test_only_file_that_starts_with_three_words_has_gaps(tmp_path):

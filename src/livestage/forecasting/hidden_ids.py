@@ -81,12 +81,8 @@ def has_simultaneous_values(column: ColumnSample) -> bool:
     return bool(3 * np.count_nonzero(is_change & (np.diff(column.times) == 0)) > np.count_nonzero(is_change))
 
 
-def has_consecutive_series(column: ColumnSample, is_text: bool, measurements: Sequence[FloatArray]) -> bool:
-    """Whether most ids have several long runs of `column`, and no value returns.
-
-    A gauge that changes in steps has that form too. So numbers count only if their runs have one length, or
-    if one of `measurements` jumps between most of them.
-    """
+def find_consecutive_runs(column: ColumnSample) -> tuple[IndexArray, IndexArray] | None:
+    """If most ids have several long runs and no value returns, return the changes and the run lengths."""
     id_indices, _, labels = column
     is_first = np.diff(id_indices, prepend=-1) != 0
     starts = np.flatnonzero(is_first | (np.diff(labels, prepend=np.nan) != 0))
@@ -96,20 +92,19 @@ def has_consecutive_series(column: ColumnSample, is_text: bool, measurements: Se
         or np.median(lengths) < MIN_OBSERVATION_COUNT
         or len(np.unique(id_indices[starts] + 1j * labels[starts])) < len(starts)
     ):
-        return False
-    if is_text or not np.ptp(lengths):
-        return True
-    neighbors = np.clip(
-        changes[:, None] + np.r_[-NEIGHBOR_COUNT:0, 1 : NEIGHBOR_COUNT + 1], 0, len(labels) - 1
-    )
-    for values in measurements:
-        steps = np.abs(np.diff(values, prepend=np.nan))
-        usual_steps = np.fmax.reduce(steps[neighbors], axis=1)
-        if 2 * np.count_nonzero((usual_steps > 0) & (steps[changes] > MIN_JUMP_RATIO * usual_steps)) > len(
-            changes
-        ):
-            return True
-    return False
+        return None
+    return changes, lengths
+
+
+def has_jumps_at(changes: IndexArray, times: FloatArray, values: FloatArray) -> bool:
+    """Whether `values` move much faster into most rows of `changes` than near them. A reset is no jump."""
+    offsets = np.r_[-NEIGHBOR_COUNT:0, 1 : NEIGHBOR_COUNT + 1]
+    neighbors = np.clip(changes[:, None] + offsets, 0, len(values) - 1)
+    steps, durations = np.abs(np.diff(values, prepend=np.nan)), np.diff(times, prepend=times[0])
+    usual_steps, usual_durations = np.fmax.reduce(steps[neighbors], axis=1), durations[neighbors].max(axis=1)
+    is_jump = steps[changes] * usual_durations > MIN_JUMP_RATIO * usual_steps * durations[changes]
+    is_jump &= (usual_steps > 0) & (np.abs(values[changes]) > usual_steps)
+    return bool(2 * np.count_nonzero(is_jump) > len(changes))
 
 
 def _find_periodic_rows(column: ColumnSample) -> tuple[IndexArray, IndexArray]:

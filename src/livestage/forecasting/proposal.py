@@ -48,27 +48,34 @@ _ATTRIBUTE_NAME = re.compile(
 _TEXT_ATTRIBUTE_NAME = re.compile(r"if_?alias|zone|rack|peer|city|country|antenna|technology|protocol")
 _STATE_NAME = re.compile(
     r"stat(e|us)|mod(e|ulation)|version|firmware|release|label|class|level|phase|profile|plan|tier|event|alarm|"
-    r"severity|quality|speed|capacity|weather|season|year|quarter|week|day|month|shift|peak|anomal|descr|export|"
+    r"severity|quality|speed|capacity|weather|season|year|quarter|week|day|month|shift|peak|anomal|"
     r"(^|_)(rat|is|has|flag)(_|$)"
 )
 """Columns that describe a series' state, which may change once and for all."""
+_SOURCE_NAME = re.compile(r"descr|export")
+"""Text that describes a device or a file. It changes with an upgrade, or with a replacement."""
 _ROW_NUMBER_NAME = re.compile(r"index|row|row_(id|number)|no|unnamed_\d+")
 _TIME_FRACTION_NAME = re.compile(r"ns|nanos|(tv_)?[nu]sec")
 _NUMBER = r"^[(<>~]? ?[-+$]?\d[\d,]*(\.\d+)?([eE][-+]?\d+)?(\)| \D*)?$"
 
 
-class _Kind(enum.Enum):
-    """What a column's name and type suggest."""
+class _Kind(enum.IntEnum):
+    """What a column's name and type suggest. If files differ, the lowest applies."""
 
     ID = enum.auto()
     TAG = enum.auto()
     """An id within a device, such as a port. Alone, it does not tell one device's file from another's."""
+    VALUE = enum.auto()
     ATTRIBUTE = enum.auto()
     """A tag if slots repeat without it, and otherwise a property of one series that may change."""
-    VALUE = enum.auto()
     LABEL = enum.auto()
     """Not used, unless its cells show that it is an id."""
     UNUSED = enum.auto()
+    EMPTY = enum.auto()
+    """It may have values later."""
+
+
+_ROLES = {_Kind.ID: Role.ID, _Kind.TAG: Role.ID, _Kind.VALUE: Role.VALUE, _Kind.EMPTY: Role.VALUE}
 
 
 class _Table:
@@ -121,15 +128,20 @@ def propose_series(schema: Schema, samples: Sequence[SampleRows], notices: Notic
         groups.setdefault(frozenset(sample.cells.column_names), []).append(sample)
     tables = [_Table(group, schema.has_dates()) for group in groups.values()]
     _check_counter_names(schema, {*schema.columns, *(name for table in tables for name in table.names)})
-    roles, kinds = dict(schema.columns), set()
+    kinds: dict[str, set[_Kind]] = {}
     for table in tables:
-        proposed = _decide_ids(
-            table, {name: _find_kind(table, name, schema, roles) for name in table.names}, schema, roles
-        )
-        kinds |= set(proposed.values())
-        for name, kind in proposed.items():
-            is_id = kind in (_Kind.ID, _Kind.TAG)
-            roles.setdefault(name, Role.ID if is_id else Role.VALUE if kind is _Kind.VALUE else Role.IGNORE)
+        for name, kind in _decide_ids(
+            table, {n: _find_kind(table, n, schema) for n in table.names}, schema
+        ).items():
+            kinds.setdefault(name, set()).add(kind)
+            if min(kinds[name]) < _Kind.VALUE and _Kind.VALUE in kinds[name]:
+                raise SchemaError(
+                    f"column {name!r} has ids in some files, and values in others. Rename one of them",
+                    *(format_setting(f"columns.{name}", role) for role in (Role.ID, Role.VALUE)),
+                )
+    roles = (
+        schema.columns | {name: _ROLES.get(min(kinds[name]), Role.IGNORE) for name in kinds} | schema.columns
+    )
     for description, role in (
         ("id columns, which divide series", Role.ID),
         ("columns that are not used", Role.IGNORE),
@@ -138,7 +150,11 @@ def propose_series(schema: Schema, samples: Sequence[SampleRows], notices: Notic
     if tables and VALUE_ROLES.isdisjoint(roles.values()):
         raise InvalidInputError(f"none of the columns {list(roles)} has values; pass --value-column")
     schema = structs.replace(schema, columns=roles)
-    if has_all_layouts and schema.file_id is None and _Kind.TAG in kinds and _Kind.ID not in kinds:
+    if (
+        has_all_layouts
+        and schema.file_id is None
+        and min(map(min, kinds.values()), default=None) is _Kind.TAG
+    ):
         schema = structs.replace(schema, file_id=True)
     return _decide_metrics(schema, samples, notices, is_first)
 
@@ -151,7 +167,8 @@ def _check_counter_names(schema: Schema, names: set[str]) -> None:
         )
 
 
-def _find_kind(table: _Table, name: str, schema: Schema, roles: dict[str, Role]) -> _Kind:
+def _find_kind(table: _Table, name: str, schema: Schema) -> _Kind:
+    roles = schema.columns
     if name in (schema.id_columns or ()):
         return _Kind.ID
     if name in (schema.value_columns or ()) or roles.get(name) in VALUE_ROLES:
@@ -161,9 +178,9 @@ def _find_kind(table: _Table, name: str, schema: Schema, roles: dict[str, Role])
         is_tag &= name != "measurement"  # InfluxDB's tags identify the device too.
         return _Kind.UNUSED if roles[name] is not Role.ID else _Kind.TAG if is_tag else _Kind.ID
     kind = _find_named_kind(table, name)
-    if kind is _Kind.VALUE and schema.value_columns is not None:
+    if kind in (_Kind.VALUE, _Kind.EMPTY) and schema.value_columns is not None:
         kind = _Kind.LABEL
-    return kind if kind is _Kind.VALUE or schema.id_columns is None else _Kind.UNUSED
+    return kind if kind in (_Kind.VALUE, _Kind.EMPTY) or schema.id_columns is None else _Kind.UNUSED
 
 
 def _find_named_kind(table: _Table, name: str) -> _Kind:
@@ -185,14 +202,12 @@ def _find_named_kind(table: _Table, name: str) -> _Kind:
     if _TEXT_TAG_NAME.fullmatch(name) and filled_share:
         return _Kind.TAG if filled_share >= 0.5 else _Kind.LABEL
     if not filled_share:
-        return _Kind.LABEL if _STATE_NAME.search(name) else _Kind.VALUE
+        return _Kind.LABEL if _STATE_NAME.search(name) else _Kind.EMPTY
     # The reader names the cells that keep it from being numeric.
     return _Kind.VALUE if table.compute_share(name, _NUMBER) > filled_share / 2 else _Kind.LABEL
 
 
-def _decide_ids(
-    table: _Table, kinds: dict[str, _Kind], schema: Schema, roles: dict[str, Role]
-) -> dict[str, _Kind]:
+def _decide_ids(table: _Table, kinds: dict[str, _Kind], schema: Schema) -> dict[str, _Kind]:
     """Return `kinds` with the ids that the cells show. Raises `SchemaError` for a column that may be one."""
 
     def sort_rows(omitted_name: str = "") -> list[str]:
@@ -200,7 +215,7 @@ def _decide_ids(
         table.sort_rows(names, has_file_id(schema, [name for name in names if kinds[name] is _Kind.ID]))
         return names
 
-    open_names = [name for name in kinds if name not in roles and name not in (schema.value_columns or ())]
+    open_names = [name for name in kinds if name not in (*schema.columns, *(schema.value_columns or ()))]
     if schema.id_columns is not None:
         return kinds
     if len(id_columns := sort_rows()) > 1:
@@ -255,7 +270,7 @@ def _check_hidden_ids(table: _Table, names: list[str], kinds: dict[str, _Kind]) 
         if measurements := [table.numbers[other][rows] for other in value_names if other != name]:
             is_label = is_text and not COMMENT_NAME.fullmatch(name) and table.compute_share(name, ".") >= 0.5
             shares[name] = hidden_ids.compute_conflict_share(column, is_label, table.has_dates, measurements)
-            if not _is_description(name) and hidden_ids.has_consecutive_series(column, is_text, measurements):
+            if not _is_description(name) and _has_consecutive_series(name, column, is_text, measurements):
                 consecutive_names.append(name)
     if any(shares.values()):
         name, problem = max(shares, key=shares.__getitem__), "its values share the slots of one series"
@@ -265,6 +280,17 @@ def _check_hidden_ids(table: _Table, names: list[str], kinds: dict[str, _Kind]) 
         return
     other_role = Role.VALUE if kinds[name] is _Kind.VALUE else Role.IGNORE
     raise _create_id_error(name, other_role, f"is not read as an id, but {problem}")
+
+
+def _has_consecutive_series(
+    name: str, column: ColumnSample, is_text: bool, measurements: list[FloatArray]
+) -> bool:
+    """A gauge that changes in steps has consecutive values too, so numbers need further evidence."""
+    if (runs := hidden_ids.find_consecutive_runs(column)) is None:
+        return False
+    changes, lengths = runs
+    is_evident = not _SOURCE_NAME.search(name) if is_text else not np.ptp(lengths)
+    return is_evident or any(hidden_ids.has_jumps_at(changes, column.times, item) for item in measurements)
 
 
 def _is_description(name: str) -> bool:
