@@ -33,7 +33,7 @@ from livestage.feed.files.pipe_source import PipeSource
 from livestage.feed.files.scanner import MAX_BLOCK_BYTES, FileScanner
 from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.rows import Rows
-from livestage.feed.schema import INDEX_FORMAT, Role, Schema, SchemaError
+from livestage.feed.schema import INDEX_FORMAT, Role, SchemaError
 from livestage.feed.schema_options import create_stated_schema, override_keys
 from livestage.feed.source import Chunk, Position, SourceChangedError
 from livestage.feed.state import FeedState
@@ -337,7 +337,7 @@ class Migration:
             moved = (
                 []
                 if logged.is_removed()
-                else [inode_names.get(logged.position and logged.position[1][0] or -1), *new_names]
+                else [inode_names.get((logged.position and logged.position[1][0]) or -1), *new_names]
             )
             names = [name for name in dict.fromkeys([logged.name, *related, *moved]) if name in files]
             if name := next((name for name in names if self._is_same_file(logged, files[name])), None):

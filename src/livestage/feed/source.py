@@ -5,7 +5,7 @@ a Kafka topic. The source names a position after each row. The feed stores the p
 to continue. So a source keeps no state that exactly-once submission depends on.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 

@@ -25,7 +25,6 @@ from livestage.feed.files.names import (
     get_stem,
     is_compressed,
     remove_compression_suffix,
-    remove_rotation_suffix,
 )
 from livestage.feed.files.scanner import FileScanner, skip_rows
 from livestage.feed.proposer.proposal import SampleFile
