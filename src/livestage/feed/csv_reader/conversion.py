@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import cached_property, partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -112,12 +112,12 @@ class TableConverter:
         return next(problem for problem in self._problems if problem.mask[index]).explain(index)
 
     def _add_cell_problem(
-        self, mask: Mask, name: str, cells: pa.Array, explain: Callable[[str], SchemaError]
+        self, mask: Mask, name: str, cells: pa.Array, explain: Callable[[str], SchemaError], *settings: str
     ) -> None:
         def explain_record(index: int) -> SchemaError:
             error = explain(cell := cells[index].as_py())
             text = cell.replace("\0", " ")[:80]
-            return SchemaError(f", column {name!r}: {text!r} {error.cause}", *error.settings)
+            return SchemaError(f", column {name!r}: {text!r} {error.cause}", *error.settings, *settings)
 
         self._problems.append(_Problem(mask, explain_record))
 
@@ -138,9 +138,7 @@ class TableConverter:
         min_width = max((i + 1 for i, title in enumerate(self._titles.values()) if title), default=1)
         mask = records.widths < min_width
         if (records.widths > width).any():
-            counts = np.append(0, np.cumsum(match_cells(records.cells, "(?s).")))
-            ends = records.starts + records.widths
-            mask |= counts[ends] > counts[np.minimum(records.starts + width, ends)]
+            mask |= records.count_filled_cells(width) > 0
         self._add_line_problem(mask, f"has {{width}} fields, and the header has {width}")
 
     def _get_time_notation(self, names: Sequence[str]) -> times.TimeNotation:
@@ -171,7 +169,8 @@ class TableConverter:
         elif role is Role.TIME:
             values = times.parse_times(cells, notation := self._get_time_notation([name]))
             mask = np.isnan(values) & ~numbers.mark_missing(cells, self._schema.missing)
-            self._add_cell_problem(mask, name, cells, partial(times.explain_invalid_time, notation=notation))
+            explain = partial(times.explain_invalid_time, notation=notation)
+            self._add_cell_problem(mask, name, cells, explain, format_setting(f"columns.{name}", Role.TEXT))
             self._has_data |= np.isfinite(values)
             microseconds = np.rint(np.nan_to_num(values) * 1e6).astype(np.int64)
             self._columns[name] = pa.array(microseconds, pa.timestamp("us", "UTC"), np.isnan(values))
@@ -188,9 +187,9 @@ class TableConverter:
         elif is_series:
             title_unit = describe_header_unit(self._titles[name])
             if title_unit or units is not None:
-                units = np.where(units == "", title_unit, units) if units is not None else title_unit
+                names: Any = title_unit if units is None else np.where(units == "", title_unit, units)
                 # Zero is the same in every unit, and is often written without one.
-                self._units[name] = np.where(np.abs(values) > 0, units, None)
+                self._units[name] = np.where(np.abs(values) > 0, names, np.array(None))
             if is_invalid.any():
                 is_word = is_invalid & (match_cells(cells, r"^\D*$") | bool(layout.has_text_values))
                 message = f"column {name!r} has text such as {{!r}}, and only its numbers are used"
@@ -219,7 +218,7 @@ class TableConverter:
         names = [self._layout.time_column, *(n for n, role in self._roles.items() if role not in TEXT_ROLES)]
         indices = [header.index(name) for name in names if name]
         is_stray, are_rows = np.zeros((2, len(self._records)), bool)
-        for index in np.flatnonzero(match_cells(self._records.texts, r"\n")):
+        for index in np.flatnonzero(match_cells(self._records.texts, r"\n")).tolist():
             is_stray[index] = has_stray_quote(text := self._records.get_text(index), delimiter)
             lines = [line.replace('"', "").split(delimiter) for line in text.split("\n")]
             if not self._schema.has_multiline_cells and all(len(cells) == len(header) for cells in lines):
@@ -238,19 +237,12 @@ class TableConverter:
             return
         may_be_row = is_comment & ~np.any([problem.mask for problem in self._problems], axis=0)
         is_quoted = match_cells(texts, r'^\s*"')
-        is_row = may_be_row & np.where(is_quoted, self._count_filled_cells() > 1, self._has_data)
+        is_row = may_be_row & np.where(is_quoted, self._records.count_filled_cells(1) > 0, self._has_data)
         has_comments = self._schema.has_comments
         self._is_omitted |= is_comment & (~is_row | (~is_quoted & bool(has_comments)))
         if has_comments is None:
             settings = (format_setting("has_comments", value) for value in (True, False))
             self._add_line_problem(is_row & ~is_quoted, "is either a comment or a row", *settings)
-
-    def _count_filled_cells(self) -> np.ndarray:
-        counts, starts = (
-            np.append(0, np.cumsum(match_cells(self._records.cells, "(?s)."))),
-            self._records.starts,
-        )
-        return np.asarray(counts[starts + self._records.widths] - counts[starts])
 
     def _omit_summaries(self) -> None:
         """A label may also be an id or a category, so a row with its required cell is never a summary."""
@@ -259,7 +251,7 @@ class TableConverter:
             return
         is_summary, is_ambiguous = np.zeros((2, len(mask)), bool)
         records = self._records[mask]
-        labels, label_indices = find_labels(records)
+        labels, label_indices = records.find_first_cells()
         is_label = match_cells(labels, headers.SUMMARY_LABEL)
         is_certain = np.zeros(len(records), bool)
         for index, name in enumerate(layout.names):
@@ -282,13 +274,6 @@ class TableConverter:
             self._notices.append((is_summary, partial(_describe_summary, label)))
         settings = (format_setting("summary_rows", value) for value in ("skip", "keep"))
         self._add_line_problem(is_ambiguous, "is either a summary or a category", *settings)
-
-
-def find_labels(records: Records) -> tuple[pa.Array, np.ndarray]:
-    """Return the first filled cell of each record, and its index."""
-    filled = np.append(np.flatnonzero(match_cells(records.cells, "(?s).")), len(records.cells) - 1)
-    indices = filled[np.searchsorted(filled, records.starts)]
-    return records.cells.take(indices), indices - records.starts
 
 
 def is_data(cell: str) -> bool:

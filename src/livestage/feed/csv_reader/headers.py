@@ -40,9 +40,9 @@ def mark_fillers(records: Records, delimiter: str, skip_lines: Sequence[str]) ->
 def is_empty_export(text: str) -> bool:
     """Whether the complete file `text` has only titles, a header, units and a row count of 0."""
     lines = [line for line in text.split("\n") if line.strip(' \t\ufeff,;|"') and not re.match(COMMENT, line)]
-    if lines and re.fullmatch(rf"(?i)\W*({_ROW_COUNT})\W*", lines[-1]):
-        if re.search("[1-9]", lines.pop().split(" in set")[0]):
-            return False
+    has_row_count = lines and re.fullmatch(rf"(?i)\W*({_ROW_COUNT})\W*", lines[-1])
+    if has_row_count and re.search("[1-9]", lines.pop().split(" in set")[0]):
+        return False
     rows = [re.split(r'"?\s*[,;|\t]\s*"?', line.strip('"')) for line in lines]
     if len(rows) > 1 and all(_UNIT_CELL.fullmatch(cell) or find_unit(cell) for cell in rows[-1]):
         rows.pop()

@@ -55,7 +55,8 @@ def is_missing(cell: str) -> bool:
 
 
 def mark_missing(cells: pa.Array, further_cells: Sequence[str]) -> Mask:
-    return match_cells(cells, MISSING_CELL) | to_numpy(pc.is_in(cells, pa.array(further_cells, pa.string())))
+    is_further: Mask = to_numpy(pc.is_in(cells, pa.array(further_cells, pa.string())))
+    return match_cells(cells, MISSING_CELL) | is_further
 
 
 def is_number(cell: str) -> bool:

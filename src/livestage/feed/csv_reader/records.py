@@ -46,6 +46,18 @@ class Records:
     def get_cells(self, index: int) -> list[str]:
         return list(self.cells.slice(self.starts[index], self.widths[index]).to_pylist())
 
+    def count_filled_cells(self, start_index: int) -> NDArray[np.int64]:
+        """Count the cells of each record that are not empty, from `start_index` on."""
+        ends = self.starts + self.widths
+        counts = np.append(0, np.cumsum(match_cells(self.cells, "(?s).")))
+        return np.asarray(counts[ends] - counts[np.minimum(self.starts + start_index, ends)])
+
+    def find_first_cells(self) -> tuple[pa.Array, NDArray[np.int64]]:
+        """Return the first filled cell of each record, and its index. No record is empty."""
+        filled = np.append(np.flatnonzero(match_cells(self.cells, "(?s).")), len(self.cells) - 1)
+        indices = filled[np.searchsorted(filled, self.starts)]
+        return self.cells.take(indices), indices - self.starts
+
     def get_text(self, index: int) -> str:
         return str(self.texts[int(index)].as_py())
 

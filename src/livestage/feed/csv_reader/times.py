@@ -201,13 +201,14 @@ def _convert_spreadsheet_days(days: FloatArray) -> FloatArray:
 
 
 def _convert_week_numbers(numbers: FloatArray) -> FloatArray:
-    """Return the Mondays of the ISO weeks YYYYWW. A week 0 or 53 that the year lacks is its neighbor's."""
-    is_valid = (numbers > 190_000) & (numbers < 210_000) & np.isin(numbers % 100, range(54))
+    """Return the Mondays of the ISO weeks YYYYWW."""
+    is_valid = (numbers > 190_000) & (numbers < 210_000) & np.isin(numbers % 100, range(1, 54))
     years = (np.where(is_valid, numbers // 100, 1970).astype(np.int64) - 1970).astype("datetime64[Y]")
     # January 4 is always in week 1, and day 4 since 1970 is a Monday.
     days = years.astype("datetime64[D]").astype(np.int64) + 3
     mondays = days - (days - 4) % 7 + 7 * (numbers % 100 - 1)
-    return np.where(is_valid, mondays * SECONDS_PER_DAY, np.nan)
+    thursdays = np.where(is_valid, mondays + 3, 0).astype("datetime64[D]")
+    return np.where(is_valid & (thursdays.astype("datetime64[Y]") == years), mondays * SECONDS_PER_DAY, np.nan)
 
 
 NUMERIC_FORMATS: dict[str, Callable[[FloatArray], FloatArray]] = {

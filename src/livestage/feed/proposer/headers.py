@@ -111,8 +111,9 @@ def _match_header(
         return FoundHeader(delimiter, tuple(influx.cells), influx.number) if influx is not lines[-1] else None
     if is_stated:
         rows = [line for line in lines[1:] if line.has_data]
-        units = [lines[1].text] if rows and not lines[1].has_data and _has_unit_cells(lines[1], rows) else []
-        return FoundHeader(delimiter, tuple(lines[0].cells), lines[0].number, tuple(units))
+        has_units = rows and not lines[1].has_data and _has_unit_cells(lines[1], rows)
+        unit_lines = (lines[1].text,) if has_units else ()
+        return FoundHeader(delimiter, tuple(lines[0].cells), lines[0].number, unit_lines)
     tables = _list_tables(lines)
     if not tables:
         # Without a number or a date, only the convention tells the header from a row.
@@ -131,14 +132,14 @@ def _match_header(
         elif _may_have_rows(table, header, rows):
             other = earlier
     ambiguity = other and SchemaError(
-        f"{source_name}, line {header.number}: {header.text[:80]!r} has the form of a header, and so has line "
-        f"{other.number}: {other.text[:80]!r}. Pass --header-line, and skip a line that is no row",
+        f"{source_name}, line {header.number}: {header.text[:80]!r} has the form of a header, and so has "
+        f"line {other.number}: {other.text[:80]!r}. Pass --header-line, and skip a line that is no row",
         format_setting("header_line", header.number),
         format_setting("skip_lines", [headers.create_line_pattern(header.text)]),
     )
     is_line_needed = any(line.number < header.number and _is_row_like(line, rows) for line in lines)
-    unit_lines = tuple(line.text for line in units)
-    return FoundHeader(delimiter, tuple(header.cells), header.number, unit_lines, is_line_needed, ambiguity)
+    texts = tuple(line.text for line in units)
+    return FoundHeader(delimiter, tuple(header.cells), header.number, texts, is_line_needed, ambiguity)
 
 
 def _list_tables(lines: list[_Line]) -> list[_Table]:
@@ -206,7 +207,7 @@ def _has_unit_cells(line: _Line, rows: Sequence[_Line]) -> bool:
 
 def _select_header_line(table: _Table) -> tuple[_Line, list[_Line], _Line | None]:
     """Return the header, the lines of units below it, and another line that may be the header."""
-    header, units, rows = table.header, [], table.rows
+    header, units, rows = table.header, list[_Line](), table.rows
     for upper in reversed(table.above if rows else []):
         is_adjacent = upper.number + upper.text.count("\n") + 1 == header.number
         if len(upper.cells) != len(header.cells) or _get_names(upper) == _get_names(header):

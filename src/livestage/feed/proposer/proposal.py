@@ -23,7 +23,7 @@ from livestage.feed.proposer.summaries import propose_summary_rows, select_requi
 from livestage.feed.proposer.time_columns import has_dates, propose_times
 from livestage.feed.proposer.time_formats import detect_time_ranges, propose_date_formats
 from livestage.feed.rows import Rows
-from livestage.feed.schema import Layout, Notation, Role, SampleTooSmallError, Schema
+from livestage.feed.schema import INDEX_FORMAT, Layout, Notation, Role, SampleTooSmallError, Schema
 from livestage.feed.schema_options import resolve_names
 
 
@@ -168,6 +168,8 @@ def _propose_series_layout(sample: LayoutSample, schema: Schema, is_new: bool) -
     roles |= {name: Role.IGNORE if role is Role.TEXT else role for name, role in schema.columns.items()}
     if is_new:
         value_names = [name for name in names if _has_values(sample, name, schema, roles)]
+        value_names = [name for name in value_names if name in (schema.value_columns or value_names)]
+        value_names += [str(layout.time_column)] if layout.time_formats == (INDEX_FORMAT,) else []
         # A summary may have a number in a numeric time column, but has no date.
         dated = [
             name

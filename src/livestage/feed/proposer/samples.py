@@ -153,9 +153,9 @@ class Sampler:
             remaining_bytes -= len(data)
 
     def _read_tables(self, file: SampleFile, data: bytes, is_end: bool) -> Iterator[SampleTable]:
-        if self.schema.encoding == "utf-8" and data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
-            if not self.schema.layouts:
-                self.schema = structs.replace(self.schema, encoding="utf-16")
+        is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+        if is_utf16 and self.schema.encoding == "utf-8" and not self.schema.layouts:
+            self.schema = structs.replace(self.schema, encoding="utf-16")
         text = TextDecoder(file.name, self.schema.encoding).decode_bytes(data, is_end).lstrip("\0")
         text += "\n" * is_end
         if not self._has_known_first_line(text):

@@ -6,7 +6,6 @@ from typing import Literal
 import numpy as np
 import pyarrow as pa
 
-from livestage.feed.csv_reader.conversion import find_labels
 from livestage.feed.csv_reader.headers import SUMMARY_LABEL
 from livestage.feed.csv_reader.records import Mask, match_cells
 from livestage.feed.proposer.names import TIME_NAME
@@ -40,7 +39,7 @@ def propose_summary_rows(sample: LayoutSample, required_name: str | None) -> Lit
 
 
 def _find_labels(sample: LayoutSample) -> tuple[pa.Array, np.ndarray]:
-    labels, indices = zip(*(find_labels(item.table.records) for item in sample.tables), strict=True)
+    labels, indices = zip(*(item.table.records.find_first_cells() for item in sample.tables), strict=True)
     return pa.concat_arrays(labels), np.concatenate(indices)
 
 

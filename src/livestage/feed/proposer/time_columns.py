@@ -83,7 +83,7 @@ def propose_times(sample: LayoutSample, schema: Schema) -> Layout:
 
 def _has_only(sample: LayoutSample, name: str, is_valid: Callable[[str], object]) -> bool:
     probes = sample.list_probes(name)
-    return bool(probes) and np.mean([bool(is_valid(cell)) for cell in probes]) >= MIN_FIT_SHARE
+    return bool(probes) and sum(bool(is_valid(cell)) for cell in probes) >= MIN_FIT_SHARE * len(probes)
 
 
 def _has_numbers(sample: LayoutSample, name: str) -> bool:
@@ -215,7 +215,7 @@ def _detect_sql_dates(rows: Iterable[tuple[Hashable, str, str]]) -> bool:
 def _select_zone_column(
     sample: LayoutSample, layout: Layout, names: Sequence[str], schema: Schema
 ) -> str | None:
-    """A title that states UTC or an offset overrides the column. One such as CET may stand for summer time."""
+    """A title that states UTC or an offset overrides the column. CET may also mean summer time."""
     parts = layout.list_time_parts()
     for name in parts:
         title_zone = zones.find_title_zone(layout.header[layout.names.index(name)]) or ""
@@ -241,8 +241,8 @@ def _select_zone_column(
             and (codes := list(filter(_REGION_CODE.fullmatch, cells)))
         ):
             raise SampleTooSmallError(
-                f"{sample.locate_cell(name, codes[0])}is either a time zone or a region. For a time zone, pass "
-                f"--ambiguous-zone. For a region, add --id-column {name} to the other ids",
+                f"{sample.locate_cell(name, codes[0])}is either a time zone or a region. For a time zone, "
+                f"pass --ambiguous-zone. For a region, add --id-column {name} to the other ids",
                 format_setting("ambiguous_zone", "America/Chicago"),
                 format_setting(f"columns.{name}", Role.ID),
             )

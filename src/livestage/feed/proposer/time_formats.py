@@ -54,12 +54,10 @@ def propose_date_formats(
     _check_day_first(distinct.filter(match_cells(distinct, r"^\d\d[-. ]+[A-Za-z]")).to_pylist(), locate)
     cells = distinct.filter(match_cells(distinct, r"^\d\d?[-/.]\d\d?[-/.]\d")).to_pylist()
     days = {re.split("[ T,]", cell)[0]: cell for cell in reversed(cells)}
-    readings = {item: [dates.parse_date(day, item) for day in days] for item in dates.DATE_ORDERS}
+    readings: dict[str, list[object]] = {item: [dates.parse_date(day, item) for day in days] for item in dates.DATE_ORDERS}
     counts = {item: sum(map(bool, parsed)) for item, parsed in readings.items()}
     orders = [item for item, count in counts.items() if count == max(counts.values())]
-    if differing := [
-        day for day, *parsed in zip(days, *map(readings.get, orders), strict=True) if len(set(parsed)) > 1
-    ]:
+    if differing := [day for i, day in enumerate(days) if len({readings[item][i] for item in orders}) > 1]:
         cause = locate(days[differing[-1]]) + "is a date whose order of day and month is ambiguous"
         raise times.create_order_error(cause, orders, SampleTooSmallError)
     return (orders[0] if len(orders) == 1 else "date",)
@@ -149,36 +147,46 @@ def _propose_number_format(
     if (parse_cells("unix", distinct) >= RECENT_TIME_RANGE[0]).mean() >= MIN_FIT_SHARE:
         return "unix"
 
-    # Each remaining notation fits many indices too. The one in which the times are evenly spaced is right.
+    if max(map(len, probes)) < 5:
+        return INDEX_FORMAT
+
     distinct = distinct[: 5 * MAX_PROBE_COUNT]
     day_patterns = [_SHORT_DATE_PATTERNS[order]] if order else list(_SHORT_DATE_PATTERNS.values())
-    candidates = [
-        item for item in ("%Y%m", "week", *day_patterns) if max(map(len, probes)) > 4 and fits_all(item)
-    ]
-    readings = {item: np.unique(parse_cells(item, distinct)) for item in (*candidates, INDEX_FORMAT)}
+    readings = {item: parse_cells(item, distinct) for item in ("%Y%m", *day_patterns) if fits_all(item)}
     if order and day_patterns[0] in readings:
         return day_patterns[0]
-    if "%Y%m" in readings:
-        readings.pop("week", None)
-    if fits_all("spreadsheet") and (is_known_date or _are_spreadsheet_days(name, readings[INDEX_FORMAT])):
-        readings["spreadsheet"] = readings.pop(INDEX_FORMAT)
-    fills = {item: _measure_fill(values) for item, values in readings.items()}
-    best = [item for item, fill in fills.items() if fill >= MIN_FIT_SHARE * max(fills.values())]
-    if INDEX_FORMAT in best and (len(best) == 1 or (INDEX_NAME.search(name) and "date" not in name)):
-        return INDEX_FORMAT
-    # Read in another order, the days of one month are one day in each year.
-    is_annual = {
-        item: item in day_patterns and _get_step(readings[item]) > 360 * SECONDS_PER_DAY for item in best
-    }
-    best = [item for item in best if item != INDEX_FORMAT]
-    best = [item for item in best if not is_annual[item]] or best
-    if "spreadsheet" in fills and max(fills.values()) < MIN_FIT_SHARE:
-        best = list(dict.fromkeys([*best, "spreadsheet"]))
-    if len(best) > 1 or len(probes) < 3:
-        settings = (format_setting("time_formats", [item]) for item in dict.fromkeys([*best, *fills]))
-        if len(fills) > 1:
-            raise SampleTooSmallError(locate(probes[0]) + "is a time with several readings", *settings)
+    numbers, weeks = parse_cells(INDEX_FORMAT, distinct), parse_cells("week", distinct)
+    # An index that starts at 200,001 has the form of weeks too.
+    if "%Y%m" not in readings and np.isfinite(weeks).mean() >= MIN_FIT_SHARE and numbers.max() > 200_100:
+        readings["week"] = weeks
+    is_spreadsheet = fits_all("spreadsheet") and (is_known_date or _are_spreadsheet_days(name, np.unique(numbers)))
+    readings["spreadsheet" if is_spreadsheet else INDEX_FORMAT] = numbers
+    best = _select_readings(name, readings)
+    if len(best) > 1 or (len(readings) > 1 and len(probes) < 3):
+        settings = (format_setting("time_formats", [item]) for item in (best if len(best) > 1 else readings))
+        raise SampleTooSmallError(locate(probes[0]) + "is a time with several readings", *settings)
     return best[0]
+
+
+def _select_readings(name: str, readings: dict[str, FloatArray]) -> list[str]:
+    """Return the formats of short numbers in which the times are in order and evenly spaced.
+
+    `readings` has the distinct times in the order of their rows.
+    """
+    fills = {item: _measure_fill(np.unique(values)) for item, values in readings.items()}
+    formats = [item for item in readings if item != INDEX_FORMAT]
+    date_fill, index_fill = max(map(fills.__getitem__, formats), default=0), fills.get(INDEX_FORMAT, 0)
+    is_index_name = INDEX_NAME.search(name) and "date" not in name
+    if MIN_FIT_SHARE * index_fill > date_fill or (is_index_name and index_fill >= MIN_FIT_SHARE * date_fill):
+        return [INDEX_FORMAT]
+    for is_plausible in (
+        lambda item: not ((steps := np.diff(readings[item])) > 0).any() or not (steps < 0).any(),
+        lambda item: fills[item] >= MIN_FIT_SHARE,
+        # Read in another order, the days of one month are one day in each year.
+        lambda item: "%d" not in item or _get_step(np.unique(readings[item])) < 300 * SECONDS_PER_DAY,
+    ):
+        formats = list(filter(is_plausible, formats)) or formats
+    return formats or [INDEX_FORMAT]
 
 
 def _fits_digits(pattern: str, cells: Sequence[str]) -> bool:
