@@ -206,8 +206,8 @@ def load_schema(path: Path) -> Schema:
 
 
 def _encode(value: object) -> str:
-    """The JSON of a string, a number, a boolean or a list of them is also TOML."""
-    return msgspec.json.format(msgspec.json.encode(value).decode(), indent=0)
+    """The JSON of a string, a number, a boolean or a list of them is also TOML, except for DEL."""
+    return msgspec.json.format(msgspec.json.encode(value).decode(), indent=0).replace("\x7f", "\\u007f")
 
 
 def _check_zone(key: str, zone: str | None) -> None:

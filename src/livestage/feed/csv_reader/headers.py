@@ -3,6 +3,9 @@
 import re
 from collections.abc import Sequence
 
+import pyarrow as pa
+
+from livestage.protocol.errors import InvalidInputError
 from livestage.feed.csv_reader.records import Mask, Records, match_cells
 from livestage.feed.csv_reader.units import find_unit
 
@@ -34,7 +37,10 @@ def mark_fillers(records: Records, delimiter: str, skip_lines: Sequence[str]) ->
     """Mark empty records, InfluxDB's annotations, row counts such as `(96 rows)`, and `skip_lines`."""
     padding = rf'[\s"\x{ord(delimiter):02x}]*'
     pattern = rf'(?i)^{padding}$|^#(group|datatype|default)\b|^\s*"?({_ROW_COUNT}){padding}$'
-    return match_cells(records.texts, "|".join(f"(?:{item})" for item in (pattern, *skip_lines)))
+    try:
+        return match_cells(records.texts, "|".join(f"(?:{item})" for item in (pattern, *skip_lines)))
+    except pa.ArrowInvalid as error:
+        raise InvalidInputError(f"skip_lines is {list(skip_lines)}, expected RE2 expressions") from error
 
 
 def is_empty_export(text: str) -> bool:

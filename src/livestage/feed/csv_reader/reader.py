@@ -65,6 +65,7 @@ class CsvReader:
         self._on_rejected = on_rejected
         self._state = state or ReaderState()
         self._layouts = list(map(schema.resolve_layout, schema.layouts))
+        self._max_header_line = max((layout.header_line or 0 for layout in self._layouts), default=0)
         self._decoder = TextDecoder(source_name, schema.encoding)
         if self._state.decoder_state is not None:
             self._decoder.setstate(self._state.decoder_state)
@@ -115,7 +116,7 @@ class CsvReader:
         return next((item for item in self._layouts if (item.delimiter, item.names) == key), None)
 
     def _find_header(self, is_end: bool) -> None:
-        max_line_count = headers.MAX_TITLE_LINES + max((i.header_line or 0 for i in self._layouts), default=0)
+        max_line_count = headers.MAX_TITLE_LINES + self._max_header_line
         *lines, rest = self._state.text.split("\n", max_line_count + 1)
         is_complete = is_end or len(lines) > max_line_count
         head = "\n".join([*lines, "" if len(lines) > max_line_count else rest])
@@ -133,6 +134,8 @@ class CsvReader:
                     f"{[line[:80] for line in lines[:2]]}"
                 )
             return
+        if any(line_count and layout.header_line for line_count, _, layout in starts):
+            starts = [start for start in starts if start[0]]
         line_count, titles, layout = min(starts, key=lambda start: start[0])
         if not line_count:
             layouts = [start[2] for start in starts if not start[0]]
@@ -165,7 +168,7 @@ class CsvReader:
                 self._source_name, self._schema, layout, default_titles, records[:index]
             )
             if (is_row := converter.mark_data_rows()).any():
-                is_header_absent = is_complete or (layout.header_line or 0) < records.line_numbers[-1]
+                is_header_absent = is_complete or self._max_header_line <= records.line_numbers[-1]
                 is_first = is_row[~match_cells(records.texts[:index], headers.COMMENT) | is_row][0]
                 return (0, default_titles) if is_first and is_header_absent else None
         if not has_header:

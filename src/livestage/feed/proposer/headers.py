@@ -137,7 +137,19 @@ def _match_header(
         format_setting("header_line", header.number),
         format_setting("skip_lines", [headers.create_line_pattern(header.text)]),
     )
-    is_line_needed = any(line.number < header.number and _is_row_like(line, rows) for line in lines)
+    # A row above all headers starts a file without one, as after `copytruncate`, or is a title.
+    first_number = min(table.header.number for table in tables)
+    loose = [line for line in lines if line.number < first_number and _is_row_like(line, rows)]
+    evident = [line for line in loose if _is_evident_row(line, rows)]
+    adjacent = [line for line in loose if line.number == header.number - 1 and "missing" not in line.kinds]
+    if (suspect := next(iter(evident + adjacent), None)) and not (evident and suspect is lines[0]):
+        ambiguity = ambiguity or SchemaError(
+            f"{source_name}, line {suspect.number} ({suspect.text[:80]!r}) may be a row, but is above the "
+            "header. If it is a row, move the header to the first line. If it is a title, pass --header-line",
+            format_setting("header_line", header.number),
+        )
+    is_line_needed = not evident and any(i.number < header.number and _is_row_like(i, rows) for i in lines)
+    units += [line for line in lines if header.number < line.number < rows[0].number and _has_brackets(line)]
     texts = tuple(line.text for line in units)
     return FoundHeader(delimiter, tuple(header.cells), header.number, texts, is_line_needed, ambiguity)
 
@@ -200,6 +212,10 @@ def _has_unit_form(line: _Line) -> bool:
     return not line.has_data and (len(set(cells)) < len(cells) or not all(c[:1].isalpha() for c in cells))
 
 
+def _has_brackets(line: _Line) -> bool:
+    return all(kind == "missing" or cell[0] in "([" for cell, kind in zip(line.cells, line.kinds, strict=True)) and "text" in line.kinds
+
+
 def _has_unit_cells(line: _Line, rows: Sequence[_Line]) -> bool:
     """Whether `line` is no row whose numbers are missing."""
     return any(line.kinds[i] == "text" for i in _list_typed_indices(rows) if i < len(line.kinds))
@@ -250,6 +266,13 @@ def _is_row_like(line: _Line, rows: Sequence[_Line]) -> bool:
         line.kinds[index] in ("missing", *(row.kinds[index] for row in rows if index < len(row.kinds)))
         for index in _list_typed_indices(rows)
     )
+
+
+def _is_evident_row(line: _Line, rows: Sequence[_Line]) -> bool:
+    """Whether a line with the types of `rows` is neither a parameter such as `Interval,300` nor padded."""
+    has_row_start = line.kinds[0] != "text" or any(row.cells[0] == line.cells[0] for row in rows)
+    filled_count = len(line.kinds) - line.kinds.count("missing")
+    return filled_count > 1 and (has_row_start or {"date", "number"} <= set(line.kinds))
 
 
 def _get_names(line: _Line) -> tuple[str, ...]:

@@ -161,10 +161,12 @@ def _propose_series_layout(sample: LayoutSample, schema: Schema, is_new: bool) -
     roles = propose_label_roles(sample, names, schema)
     for name in names:
         is_named = name in (*(schema.id_columns or ()), *(schema.value_columns or ()))
-        is_other_time = TIME_NAME.fullmatch(name.removesuffix("_raw")) and name != "slot" and len(names) > 1
+        is_other_time = TIME_NAME.fullmatch(name.removesuffix("_raw")) and name != "slot"
         has_title = layout.header[layout.names.index(name)]
         if not is_named and name not in roles and (is_other_time or not has_title or has_dates(sample, name)):
             roles[name] = Role.IGNORE
+        if is_other_time and len(names) == 1 and not has_dates(sample, name):
+            roles[name] = Role.VALUE  # Such as the `time_ms` of a ping.
     roles |= {name: Role.IGNORE if role is Role.TEXT else role for name, role in schema.columns.items()}
     if is_new:
         value_names = [name for name in names if _has_values(sample, name, schema, roles)]

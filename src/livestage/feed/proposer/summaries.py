@@ -6,7 +6,7 @@ from typing import Literal
 import numpy as np
 import pyarrow as pa
 
-from livestage.feed.csv_reader.headers import SUMMARY_LABEL
+from livestage.feed.csv_reader.headers import SUMMARY_LABEL, TOTAL_CELL
 from livestage.feed.csv_reader.records import Mask, match_cells
 from livestage.feed.proposer.names import TIME_NAME
 from livestage.feed.proposer.samples import LayoutSample
@@ -15,7 +15,8 @@ from livestage.feed.proposer.samples import LayoutSample
 def select_required_column(sample: LayoutSample, names: list[str]) -> str | None:
     """Return the first of `names` that only rows with a label leave empty."""
     labels, indices = _find_labels(sample)
-    is_label = match_cells(labels, SUMMARY_LABEL)
+    texts = pa.concat_arrays([item.table.records.texts for item in sample.tables])
+    is_label = match_cells(labels, SUMMARY_LABEL) | match_cells(texts, TOTAL_CELL)
     for name in names:
         is_empty = match_cells(sample.get_cells(name), "^$")
         is_other = (indices != sample.layout.names.index(name)).any() or TIME_NAME.fullmatch(name)

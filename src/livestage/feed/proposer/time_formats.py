@@ -159,7 +159,7 @@ def _propose_number_format(
     # An index that starts at 200,001 has the form of weeks too.
     if "%Y%m" not in readings and np.isfinite(weeks).mean() >= MIN_FIT_SHARE and numbers.max() > 200_100:
         readings["week"] = weeks
-    is_spreadsheet = fits_all("spreadsheet") and (is_known_date or _are_spreadsheet_days(name, np.unique(numbers)))
+    is_spreadsheet = fits_all("spreadsheet") and not probes[0].startswith("0") and (is_known_date or _are_spreadsheet_days(name, np.unique(numbers)))
     readings["spreadsheet" if is_spreadsheet else INDEX_FORMAT] = numbers
     best = _select_readings(name, readings)
     if len(best) > 1 or (len(readings) > 1 and len(probes) < 3):

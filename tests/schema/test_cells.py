@@ -1,25 +1,24 @@
 """Each spelling of a time or a quantity gives its value, or an error that names it."""
 
-import numpy as np
+import math
+
 import pandas as pd
 import pytest
 
-from livestage.feed.csv_reader.cells import Column, ColumnKind
-from livestage.feed.csv_reader.options import CsvOptions, DateOrder
-from livestage.feed.csv_reader.tables import TableReader, infer_columns
-from livestage.feed.notices import Notices
+from livestage.feed.schema import (
+    Schema,
+    SchemaError,
+)
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
+from tests.feed.csv_files import format_rows
+from tests.schema.tables import expect_refusal, list_rows, propose_text, read_by_schema, read_column
 
 VALUES = [100 * (9 + 7 * index % 23) for index in range(96)]
 
 
-def read_cell(cell, kind=None):
-    def select_columns(source_name, header):
-        return [Column("x", kind, (0,))] if kind else infer_columns(header)
-
-    reader = TableReader("f", CsvOptions(), select_columns, Notices())
-    return reader.read_rows(f'x,y\n"{cell}",1\n'.encode(), is_end=True).columns["x"][0]
+def read_cell(cell):
+    return read_column(f'x,y\n"{cell}",1\n', "x")[0]
 
 
 @pytest.mark.parametrize(
@@ -33,7 +32,7 @@ def read_cell(cell, kind=None):
     ],
 )
 def test_zone_spelling_gives_the_time_in_utc(clock):
-    assert read_cell(f"2024-10-24 {clock}") == np.datetime64("2024-10-24T10:30")
+    assert read_cell(f"2024-10-24 {clock}") == pd.Timestamp("2024-10-24T10:30Z")
 
 
 @pytest.mark.parametrize(
@@ -61,16 +60,16 @@ def test_zone_spelling_gives_the_time_in_utc(clock):
     ],
 )
 def test_date_spelling_is_recognized(cell):
-    assert read_cell(cell) == np.datetime64("2024-03-05T14:07")
+    assert read_cell(cell) == pd.Timestamp("2024-03-05T14:07Z")
 
 
 @pytest.mark.parametrize(
     ("cell", "message"),
     [
-        ("2024-10-24 12:00 IST", "'IST', which is neither a clock time nor one definite time zone"),
+        ("2024-10-24 12:00 IST", "'IST', which is not one definite time zone"),
         ("2024-10-24 12:00 Europe/Atlantis", "definite time zone"),
         ("2024-10-27 02:30 Europe/Paris", "repeated by a clock change"),
-        ("2024-10-24 25:00", "not a valid date and time"),
+        ("2024-10-24 25:00", "not a valid time"),
     ],
 )
 def test_time_without_one_definite_value_is_refused(cell, message):
@@ -101,8 +100,8 @@ def test_own_model_receives_other_cells_as_text(cell):
         "17 users": 17,
     }.items(),
 )
-def test_quantity_is_converted_to_its_base_unit(cell, expected):
-    assert read_cell(cell, ColumnKind.NUMBER) == expected
+def test_quantity_is_converted_to_its_base_unit(tmp_path, cell, expected):
+    assert set(load_table(tmp_path, "time,volume", "%F %T", [f'"{cell}"'] * 24).values) == {expected}
 
 
 def load_table(tmp_path, header, time_format, cells=VALUES, start="2024-03-01", interval="h", **options):
@@ -110,7 +109,7 @@ def load_table(tmp_path, header, time_format, cells=VALUES, start="2024-03-01", 
     times = pd.date_range(start, periods=len(cells), freq=interval)
     rows = [f"{time:{time_format}},{cell}" for time, cell in zip(times, cells, strict=True)]
     (tmp_path / "a.csv").write_text("\n".join([header, *rows, ""]))
-    (series,) = load_series(tmp_path / "a.csv", CsvOptions(**options))
+    (series,) = load_series(tmp_path / "a.csv", Schema(**options))
     assert series.interval_s == pytest.approx((times[1] - times[0]).total_seconds())
     last_time = series.axis.scale.origin_time + series.axis.last_time * series.axis.scale.unit_s
     assert last_time == pytest.approx(times[-1].timestamp(), abs=0.01)
@@ -126,9 +125,14 @@ def test_stated_time_column_of_compact_dates_is_not_read_as_unix_times(tmp_path,
 @pytest.mark.parametrize(
     "time_format", ["%y%m%d%H", "%y%m%d%H%M", "%d%m%Y%H%M", "%m%d%Y%H%M%S", "%Y%m%d%H%M%S000", "%Y%m%d%H%M.0"]
 )
-def test_number_that_may_be_a_date_or_a_unix_time_is_refused(tmp_path, time_format):
-    with pytest.raises(InvalidInputError, match="may be a date without separators, a Unix time"):
+def test_number_that_may_be_a_date_or_a_unix_time_needs_its_format(tmp_path, time_format):
+    with pytest.raises(SchemaError, match="may be a date without separators, a Unix time") as caught:
         load_table(tmp_path, "time,volume", time_format)
+    assert f'time_formats = ["{time_format}"]' in caught.value.settings
+    assert (
+        load_table(tmp_path, "time,volume", time_format, time_formats=(time_format,)).values.tolist()
+        == VALUES
+    )
 
 
 @pytest.mark.parametrize(
@@ -136,9 +140,9 @@ def test_number_that_may_be_a_date_or_a_unix_time_is_refused(tmp_path, time_form
 )
 def test_dotted_date_with_two_readings_needs_its_order(tmp_path, date_format, order):
     arguments = (tmp_path, "time,volume", f"{date_format} %H:%M")
-    with pytest.raises(InvalidInputError, match="pass --date-order dmy, mdy or ymd"):
+    with pytest.raises(InvalidInputError, match="pass --date-order dmy or "):
         load_table(*arguments)
-    assert load_table(*arguments, date_order=DateOrder(order)).values.tolist() == VALUES
+    assert load_table(*arguments, date_order=order).values.tolist() == VALUES
 
 
 @pytest.mark.parametrize("time_format", ["%d.%m.%Y %H:%M", "%m.%d.%Y %H:%M"])
@@ -169,11 +173,8 @@ def test_suffix_g_among_other_quantities_is_a_multiplier(tmp_path, first_cells):
 
 
 @pytest.mark.parametrize("first_cell", ["2G", "offline"])
-def test_suffix_g_in_a_column_that_starts_like_text_needs_an_option(tmp_path, first_cell):
-    arguments = (tmp_path, "time,volume", "%F %T", [first_cell] * 3 + SIZES)
-    with pytest.raises(InvalidInputError, match="radio generations; pass --value-column volume"):
-        load_table(*arguments)
-    series = load_table(*arguments, value_columns=("volume",))
+def test_suffix_g_in_a_column_that_starts_like_text_is_a_multiplier(tmp_path, first_cell):
+    series = load_table(tmp_path, "time,volume", "%F %T", [first_cell] * 3 + SIZES)
     assert series.values.tolist()[-len(VALUES) :] == [value * 1e6 for value in VALUES]
 
 
@@ -195,3 +196,63 @@ def test_label_may_have_the_name_of_an_export_column(tmp_path, header, row_forma
     series = load_table(tmp_path, header, row_format)
     assert "web" in series.name.split("/")
     assert series.values.tolist() == VALUES
+
+
+def test_long_cell_within_the_line_limit_is_read():
+    cells = ["a", "a" * 200_000, '"' + "b" * 200_000 + '"']
+    assert read_column("value,text\n" + format_rows(enumerate(cells)), "text") == [
+        c.strip('"') for c in cells
+    ]
+    expect_refusal("value,text\n1,a\n2," + "a" * 2**20, "line 3: the line exceeds 1048576 characters")
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        (["10", "11", "12", "13"], 13.0),
+        (["10", "", "12", "13"], 13.0),
+        (["", "", "", "13"], 13.0),
+        (["404", "down", "", "13"], "13"),
+    ],
+)
+def test_column_named_like_comments_is_numeric_only_without_text(cells, expected):
+    assert read_column("value,num_comments\n" + format_rows(enumerate(cells)), "num_comments")[3] == expected
+
+
+def test_text_among_numbers_is_a_missing_value_or_makes_the_column_text():
+    text = "row,code\n" + format_rows(enumerate(["007", "8", "9", "10", "down"]))
+    settings = 'missing = ["down"]', 'columns.code = "text"'
+    expect_refusal(text, "line 6, column 'code': 'down'", *settings)
+    assert read_column(text, "code", settings[0]) == pytest.approx([7, 8, 9, 10, math.nan], nan_ok=True)
+    assert read_column(text, "code", settings[1]) == ["007", "8", "9", "10", "down"]
+
+
+def test_free_text_that_starts_with_numbers_stays_text():
+    cells = ["1", "2.50", "3", *["link down"] * 4]
+    assert read_column("row,text\n" + format_rows(enumerate(cells)), "text") == cells
+
+
+def test_later_number_needs_the_decimal_mark_only_if_it_has_two_readings():
+    schema = propose_text("row;load\n0;7\n")
+    assert [row["load"] for row in list_rows(read_by_schema("row;load\n1;1,5\n2;2.25\n", schema))] == [
+        1.5,
+        2.25,
+    ]
+    with pytest.raises(SchemaError, match="line 2, column 'load': '1,234' .* --decimal-mark"):
+        read_by_schema("row;load\n1;1,234\n", schema)
+
+
+def test_later_date_needs_its_order_only_if_it_has_two_readings():
+    schema = propose_text("day,load\n2024-01-30,7\n")
+    assert list_rows(read_by_schema("day,load\n31.01.2024,1\n", schema))[0]["day"] == pd.Timestamp(
+        "2024-01-31T00Z"
+    )
+    with pytest.raises(SchemaError, match="line 2, column 'day': '01.02.2024' .* --date-order dmy or mdy"):
+        read_by_schema("day,load\n01.02.2024,1\n", schema)
+
+
+@pytest.mark.parametrize(("value", "hour"), [("true", 4), ("false", 9)])
+def test_only_time_that_may_end_a_range_needs_its_key(value, hour):
+    text, setting = "time,load\n2024-06-14 04:00-05:00,1\n", f"has_time_ranges = {value}"
+    expect_refusal(text, "a time range or a UTC offset", setting)
+    assert read_column(text, "time", setting) == [pd.Timestamp(f"2024-06-14T{hour:02}Z")]

@@ -5,7 +5,7 @@ import pytest
 
 from livestage.forecasting.dataset import load_series
 from tests.feed.csv_files import compute_totals, compute_traffic, format_time, write_table
-from tests.forecasting.test_misread_files import assert_forecast_time, write_times
+from tests.forecasting.series_files import assert_forecast_time, write_times
 
 
 @pytest.mark.parametrize("zone", [("timezone", "America/New_York"), ("utc_offset", "-04:00"), ("zone", "ET")])
@@ -66,3 +66,20 @@ def test_failed_poll_in_an_unsigned_field_is_a_gap(tmp_path, failed_indices):
     ]
     (series,) = load_series(write_table(tmp_path / "a.csv", "time,ifHCInOctets", rows))
     assert 0.9e8 < series.values.min() <= series.values.max() < 1.4e8
+
+
+def test_zone_column_that_starts_with_empty_cells_applies(tmp_path):
+    rows = [(format_time(index), "", compute_traffic(index)) for index in range(3)]
+    rows += [(format_time(index + 24), "CEST", compute_traffic(index)) for index in range(3, 100)]
+    (series,) = load_series(write_table(tmp_path / "a.csv", "time,tz,traffic", rows))
+    assert series.slot_count == 100
+
+
+@pytest.mark.parametrize("is_utc_first", [False, True])
+def test_plain_date_takes_the_clock_time_that_changes_with_it(tmp_path, is_utc_first):
+    utc_clocks = [f"{(index - 2) % 24:02}:00" for index in range(100)]
+    pattern = "%Y-%m-%d,{},%H:%M" if is_utc_first else "%Y-%m-%d,%H:%M,{}"
+    header = "date,time_utc,time_local" if is_utc_first else "date,time_local,time_utc"
+    cells = [format_time(index, 3600, pattern.format(clock)) for index, clock in enumerate(utc_clocks)]
+    (series,) = load_series(write_times(tmp_path, header, cells))
+    assert series.values.tolist() == list(map(compute_traffic, range(100)))
