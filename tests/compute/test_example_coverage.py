@@ -12,8 +12,8 @@ from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.test_training_loop_code import Base
-from tests.forecasting.test_time_notations import parametrize_trigger
 from tests.known_bugs.test_split_models import BATCHES, create_job
+from tests.known_bugs.triggers import parametrize_trigger
 
 
 class LayerSchedule(Base):

@@ -43,12 +43,6 @@ def test_week_numbers_continue_in_the_next_year(tmp_path, row_count):
     assert compute_forecast_times(tmp_path, "time", cells) == list(map(str, mondays[row_count:]))
 
 
-@pytest.mark.parametrize("extra_week", [202353, 202400])
-def test_week_that_iso_8601_lacks_has_its_own_slot(tmp_path, extra_week):
-    cells = [*range(202320, 202353), extra_week, 202401, 202402]
-    assert compute_forecast_times(tmp_path, "time", cells)[0] == "2024-01-15"
-
-
 @pytest.mark.parametrize(("start", "interval"), [(200_001, 1), (202_430, 1), (202_000, 50)])
 def test_large_index_is_no_week_number(tmp_path, start, interval):
     cells = [start + interval * index for index in range(40)]

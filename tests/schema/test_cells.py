@@ -238,7 +238,7 @@ def test_later_number_needs_the_decimal_mark_only_if_it_has_two_readings():
         1.5,
         2.25,
     ]
-    with pytest.raises(SchemaError, match="line 2, column 'load': '1,234' .* --decimal-mark"):
+    with pytest.raises(SchemaError, match=r"line 2, column 'load': '1,234' .* --decimal-mark"):
         read_by_schema("row;load\n1;1,234\n", schema)
 
 
@@ -247,7 +247,7 @@ def test_later_date_needs_its_order_only_if_it_has_two_readings():
     assert list_rows(read_by_schema("day,load\n31.01.2024,1\n", schema))[0]["day"] == pd.Timestamp(
         "2024-01-31T00Z"
     )
-    with pytest.raises(SchemaError, match="line 2, column 'day': '01.02.2024' .* --date-order dmy or mdy"):
+    with pytest.raises(SchemaError, match=r"line 2, column 'day': '01.02.2024' .* --date-order dmy or mdy"):
         read_by_schema("day,load\n01.02.2024,1\n", schema)
 
 

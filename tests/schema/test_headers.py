@@ -33,7 +33,8 @@ def read_values(text, *settings):
 
 
 def read_names(text, *settings):
-    assert len(rows := read_rows(text, *settings)) == 8
+    rows = read_rows(text, *settings)
+    assert len(rows) == 8
     return list(rows[0])
 
 

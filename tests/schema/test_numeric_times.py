@@ -6,7 +6,8 @@ from datetime import date, datetime, timedelta
 import numpy as np
 import pytest
 
-from livestage.feed.schema import (
+from livestage.feed.schema_options import merge_schemas
+from livestage.feed.schema import decode_schema, (
     SchemaError,
 )
 from livestage.forecasting.dataset import load_series
@@ -251,10 +252,14 @@ def test_files_with_different_notations_are_one_series(tmp_path, notations):
     assert series.values.tolist() == list(map(compute_traffic, range(120)))
 
 
-def test_time_in_another_notation_than_the_stored_one_is_refused():
+def test_time_in_another_notation_than_the_stored_one_needs_its_format():
     text = "time,load\n" + format_rows((format_time(index), compute_traffic(index)) for index in range(30))
-    with pytest.raises(SchemaError, match="line 2, column 'time': '45457.5' .* time_formats"):
-        read_by_schema("time,load\n45457.5,1\n", propose_text(text, None, propose_series))
+    later_text, stored = "time,load\n45457.5,1\n", propose_text(text, None, propose_series)
+    with pytest.raises(SchemaError, match=r"line 2, column 'time': '45457\.5'") as caught:
+        read_by_schema(later_text, stored)
+    merged = merge_schemas(stored, decode_schema(caught.value.settings[0]))
+    (rows,) = read_by_schema(later_text, propose_text(text, merged, propose_series))
+    assert rows.times.tolist() == [1_718_366_400]
 
 
 def test_date_beside_a_number_that_does_not_rise_is_no_time_table(tmp_path):

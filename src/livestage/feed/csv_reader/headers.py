@@ -5,9 +5,9 @@ from collections.abc import Sequence
 
 import pyarrow as pa
 
-from livestage.protocol.errors import InvalidInputError
 from livestage.feed.csv_reader.records import Mask, Records, match_cells
 from livestage.feed.csv_reader.units import find_unit
+from livestage.protocol.errors import InvalidInputError
 
 MAX_TITLE_LINES = 100
 COMMENT = r'^\s*"?(# |```)'

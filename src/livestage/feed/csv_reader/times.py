@@ -80,8 +80,18 @@ def explain_invalid_time(cell: str, notation: TimeNotation) -> SchemaError:
                 _parse_text(cell, time_format, notation)
         except SchemaError as error:
             return error
-    cause = "is empty" if is_missing(cell) else f"is not a valid time of the time_formats {formats}"
-    return SchemaError(cause, *(() if is_missing(cell) else (format_setting("time_formats", ["FORMAT"]),)))
+    if is_missing(cell):
+        return SchemaError("is empty")
+    others = [item for item in ("date", "unix", "spreadsheet") if item not in formats]
+    fitting = [item for item in others if np.isfinite(_parse_format(pa.array([cell]), item, notation)[0])]
+    return SchemaError(
+        f"is not a valid time of the time_formats {formats}",
+        *(
+            format_setting("time_formats", [*formats, item])
+            for item in fitting
+            if INDEX_FORMAT not in formats
+        ),
+    )
 
 
 def _parse_format(cells: pa.Array, time_format: str, notation: TimeNotation) -> FloatArray:
@@ -208,7 +218,9 @@ def _convert_week_numbers(numbers: FloatArray) -> FloatArray:
     days = years.astype("datetime64[D]").astype(np.int64) + 3
     mondays = days - (days - 4) % 7 + 7 * (numbers % 100 - 1)
     thursdays = np.where(is_valid, mondays + 3, 0).astype("datetime64[D]")
-    return np.where(is_valid & (thursdays.astype("datetime64[Y]") == years), mondays * SECONDS_PER_DAY, np.nan)
+    return np.where(
+        is_valid & (thursdays.astype("datetime64[Y]") == years), mondays * SECONDS_PER_DAY, np.nan
+    )
 
 
 NUMERIC_FORMATS: dict[str, Callable[[FloatArray], FloatArray]] = {

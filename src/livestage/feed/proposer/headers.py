@@ -213,7 +213,10 @@ def _has_unit_form(line: _Line) -> bool:
 
 
 def _has_brackets(line: _Line) -> bool:
-    return all(kind == "missing" or cell[0] in "([" for cell, kind in zip(line.cells, line.kinds, strict=True)) and "text" in line.kinds
+    return (
+        all(kind == "missing" or cell[0] in "([" for cell, kind in zip(line.cells, line.kinds, strict=True))
+        and "text" in line.kinds
+    )
 
 
 def _has_unit_cells(line: _Line, rows: Sequence[_Line]) -> bool:

@@ -54,7 +54,9 @@ def propose_date_formats(
     _check_day_first(distinct.filter(match_cells(distinct, r"^\d\d[-. ]+[A-Za-z]")).to_pylist(), locate)
     cells = distinct.filter(match_cells(distinct, r"^\d\d?[-/.]\d\d?[-/.]\d")).to_pylist()
     days = {re.split("[ T,]", cell)[0]: cell for cell in reversed(cells)}
-    readings: dict[str, list[object]] = {item: [dates.parse_date(day, item) for day in days] for item in dates.DATE_ORDERS}
+    readings: dict[str, list[object]] = {
+        item: [dates.parse_date(day, item) for day in days] for item in dates.DATE_ORDERS
+    }
     counts = {item: sum(map(bool, parsed)) for item, parsed in readings.items()}
     orders = [item for item, count in counts.items() if count == max(counts.values())]
     if differing := [day for i, day in enumerate(days) if len({readings[item][i] for item in orders}) > 1]:
@@ -159,7 +161,11 @@ def _propose_number_format(
     # An index that starts at 200,001 has the form of weeks too.
     if "%Y%m" not in readings and np.isfinite(weeks).mean() >= MIN_FIT_SHARE and numbers.max() > 200_100:
         readings["week"] = weeks
-    is_spreadsheet = fits_all("spreadsheet") and not probes[0].startswith("0") and (is_known_date or _are_spreadsheet_days(name, np.unique(numbers)))
+    is_spreadsheet = (
+        fits_all("spreadsheet")
+        and not probes[0].startswith("0")
+        and (is_known_date or _are_spreadsheet_days(name, np.unique(numbers)))
+    )
     readings["spreadsheet" if is_spreadsheet else INDEX_FORMAT] = numbers
     best = _select_readings(name, readings)
     if len(best) > 1 or (len(readings) > 1 and len(probes) < 3):
