@@ -111,8 +111,9 @@ def _match_header(
         return FoundHeader(delimiter, tuple(influx.cells), influx.number) if influx is not lines[-1] else None
     if is_stated:
         rows = [line for line in lines[1:] if line.has_data]
-        units = [lines[1].text] if rows and not lines[1].has_data and _has_unit_cells(lines[1], rows) else []
-        return FoundHeader(delimiter, tuple(lines[0].cells), lines[0].number, tuple(units))
+        has_units = rows and not lines[1].has_data and _has_unit_cells(lines[1], rows)
+        unit_lines = (lines[1].text,) if has_units else ()
+        return FoundHeader(delimiter, tuple(lines[0].cells), lines[0].number, unit_lines)
     tables = _list_tables(lines)
     if not tables:
         # Without a number or a date, only the convention tells the header from a row.
@@ -131,14 +132,26 @@ def _match_header(
         elif _may_have_rows(table, header, rows):
             other = earlier
     ambiguity = other and SchemaError(
-        f"{source_name}, line {header.number}: {header.text[:80]!r} has the form of a header, and so has line "
-        f"{other.number}: {other.text[:80]!r}. Pass --header-line, and skip a line that is no row",
+        f"{source_name}, line {header.number}: {header.text[:80]!r} has the form of a header, and so has "
+        f"line {other.number}: {other.text[:80]!r}. Pass --header-line, and skip a line that is no row",
         format_setting("header_line", header.number),
         format_setting("skip_lines", [headers.create_line_pattern(header.text)]),
     )
-    is_line_needed = any(line.number < header.number and _is_row_like(line, rows) for line in lines)
-    unit_lines = tuple(line.text for line in units)
-    return FoundHeader(delimiter, tuple(header.cells), header.number, unit_lines, is_line_needed, ambiguity)
+    # A row above all headers starts a file without one, as after `copytruncate`, or is a title.
+    first_number = min(table.header.number for table in tables)
+    loose = [line for line in lines if line.number < first_number and _is_row_like(line, rows)]
+    evident = [line for line in loose if _is_evident_row(line, rows)]
+    adjacent = [line for line in loose if line.number == header.number - 1 and "missing" not in line.kinds]
+    if (suspect := next(iter(evident + adjacent), None)) and not (evident and suspect is lines[0]):
+        ambiguity = ambiguity or SchemaError(
+            f"{source_name}, line {suspect.number} ({suspect.text[:80]!r}) may be a row, but is above the "
+            "header. If it is a row, move the header to the first line. If it is a title, pass --header-line",
+            format_setting("header_line", header.number),
+        )
+    is_line_needed = not evident and any(i.number < header.number and _is_row_like(i, rows) for i in lines)
+    units += [line for line in lines if header.number < line.number < rows[0].number and _has_brackets(line)]
+    texts = tuple(line.text for line in units)
+    return FoundHeader(delimiter, tuple(header.cells), header.number, texts, is_line_needed, ambiguity)
 
 
 def _list_tables(lines: list[_Line]) -> list[_Table]:
@@ -199,6 +212,13 @@ def _has_unit_form(line: _Line) -> bool:
     return not line.has_data and (len(set(cells)) < len(cells) or not all(c[:1].isalpha() for c in cells))
 
 
+def _has_brackets(line: _Line) -> bool:
+    return (
+        all(kind == "missing" or cell[0] in "([" for cell, kind in zip(line.cells, line.kinds, strict=True))
+        and "text" in line.kinds
+    )
+
+
 def _has_unit_cells(line: _Line, rows: Sequence[_Line]) -> bool:
     """Whether `line` is no row whose numbers are missing."""
     return any(line.kinds[i] == "text" for i in _list_typed_indices(rows) if i < len(line.kinds))
@@ -206,7 +226,7 @@ def _has_unit_cells(line: _Line, rows: Sequence[_Line]) -> bool:
 
 def _select_header_line(table: _Table) -> tuple[_Line, list[_Line], _Line | None]:
     """Return the header, the lines of units below it, and another line that may be the header."""
-    header, units, rows = table.header, [], table.rows
+    header, units, rows = table.header, list[_Line](), table.rows
     for upper in reversed(table.above if rows else []):
         is_adjacent = upper.number + upper.text.count("\n") + 1 == header.number
         if len(upper.cells) != len(header.cells) or _get_names(upper) == _get_names(header):
@@ -249,6 +269,13 @@ def _is_row_like(line: _Line, rows: Sequence[_Line]) -> bool:
         line.kinds[index] in ("missing", *(row.kinds[index] for row in rows if index < len(row.kinds)))
         for index in _list_typed_indices(rows)
     )
+
+
+def _is_evident_row(line: _Line, rows: Sequence[_Line]) -> bool:
+    """Whether a line with the types of `rows` is neither a parameter such as `Interval,300` nor padded."""
+    has_row_start = line.kinds[0] != "text" or any(row.cells[0] == line.cells[0] for row in rows)
+    filled_count = len(line.kinds) - line.kinds.count("missing")
+    return filled_count > 1 and (has_row_start or {"date", "number"} <= set(line.kinds))
 
 
 def _get_names(line: _Line) -> tuple[str, ...]:
