@@ -7,7 +7,6 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from numpy.typing import NDArray
 
 from livestage.feed.csv_reader.units import are_units_compatible
 from livestage.feed.files.names import get_stem
@@ -91,7 +90,7 @@ class SeriesIndex:
                 )
             series_indices = self.add_keys(keys)[key_indices]
             if name in rows.units:
-                self._check_units(rows.source_name, series_indices, rows.units[name][row_indices])
+                self._check_units(rows, name, row_indices, series_indices)
             parts.append((row_indices, series_indices, values))
         row_indices, series_indices, values = map(np.concatenate, zip(*parts, strict=True))
         order = np.argsort(row_indices, kind="stable")
@@ -109,21 +108,21 @@ class SeriesIndex:
             points = rows.times[row_indices].astype(np.complex128)
             yield Observations(indices, points, np.zeros(len(points), np.uint32)).select(indices >= 0)
 
-    def _check_units(self, source_name: str, series_indices: IndexArray, units: NDArray[np.object_]) -> None:
+    def _check_units(
+        self, rows: Rows, column: str, row_indices: IndexArray, series_indices: IndexArray
+    ) -> None:
         """A unit of `None`, which 0 has, fits every series."""
-        array = pa.array(units, pa.string())
-        series_indices, encoded = (
-            series_indices[np.asarray(array.is_valid())],
-            array.drop_null().dictionary_encode(),
-        )
-        names = encoded.dictionary.to_pylist()
-        for pair in np.unique(series_indices * len(names) + encoded.indices.to_numpy()).tolist():
-            series_index, unit = pair // len(names), names[pair % len(names)]
+        units = pa.array(rows.units[column][row_indices], pa.string())
+        codes = units.dictionary_encode().indices.fill_null(-1).to_numpy()
+        firsts = np.sort(np.unique(series_indices + 1j * codes, return_index=True)[1])
+        for index in firsts[codes[firsts] >= 0].tolist():
+            series_index, unit = int(series_indices[index]), units[index].as_py()
             if not are_units_compatible(earlier := self.units.get(series_index, unit), unit):
-                key = self.get_key(series_index)
+                key, line_number = self.get_key(series_index), rows.line_numbers[row_indices[index]]
                 raise SchemaError(
-                    f"{source_name}: series {key.get_name()} has the unit {unit or 'none'}, but other rows "
-                    f"have another unit, {earlier or 'none'}. Convert the values to one unit, or omit them",
+                    f"{rows.source_name}, line {line_number}: series {key.get_name()} has the unit "
+                    f"{unit or 'none'}, but earlier rows have another unit, {earlier or 'none'}. Convert the "
+                    "values to one unit, or omit them",
                     format_setting(f"columns.{key.column}", Role.IGNORE),
                 )
             self.units[series_index] = unit or earlier
