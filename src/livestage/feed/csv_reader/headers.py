@@ -3,8 +3,11 @@
 import re
 from collections.abc import Sequence
 
+import pyarrow as pa
+
 from livestage.feed.csv_reader.records import Mask, Records, match_cells
 from livestage.feed.csv_reader.units import find_unit
+from livestage.protocol.errors import InvalidInputError
 
 MAX_TITLE_LINES = 100
 COMMENT = r'^\s*"?(# |```)'
@@ -34,15 +37,18 @@ def mark_fillers(records: Records, delimiter: str, skip_lines: Sequence[str]) ->
     """Mark empty records, InfluxDB's annotations, row counts such as `(96 rows)`, and `skip_lines`."""
     padding = rf'[\s"\x{ord(delimiter):02x}]*'
     pattern = rf'(?i)^{padding}$|^#(group|datatype|default)\b|^\s*"?({_ROW_COUNT}){padding}$'
-    return match_cells(records.texts, "|".join(f"(?:{item})" for item in (pattern, *skip_lines)))
+    try:
+        return match_cells(records.texts, "|".join(f"(?:{item})" for item in (pattern, *skip_lines)))
+    except pa.ArrowInvalid as error:
+        raise InvalidInputError(f"skip_lines is {list(skip_lines)}, expected RE2 expressions") from error
 
 
 def is_empty_export(text: str) -> bool:
     """Whether the complete file `text` has only titles, a header, units and a row count of 0."""
     lines = [line for line in text.split("\n") if line.strip(' \t\ufeff,;|"') and not re.match(COMMENT, line)]
-    if lines and re.fullmatch(rf"(?i)\W*({_ROW_COUNT})\W*", lines[-1]):
-        if re.search("[1-9]", lines.pop().split(" in set")[0]):
-            return False
+    has_row_count = lines and re.fullmatch(rf"(?i)\W*({_ROW_COUNT})\W*", lines[-1])
+    if has_row_count and re.search("[1-9]", lines.pop().split(" in set")[0]):
+        return False
     rows = [re.split(r'"?\s*[,;|\t]\s*"?', line.strip('"')) for line in lines]
     if len(rows) > 1 and all(_UNIT_CELL.fullmatch(cell) or find_unit(cell) for cell in rows[-1]):
         rows.pop()

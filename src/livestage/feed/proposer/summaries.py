@@ -6,8 +6,7 @@ from typing import Literal
 import numpy as np
 import pyarrow as pa
 
-from livestage.feed.csv_reader.conversion import find_labels
-from livestage.feed.csv_reader.headers import SUMMARY_LABEL
+from livestage.feed.csv_reader.headers import SUMMARY_LABEL, TOTAL_CELL
 from livestage.feed.csv_reader.records import Mask, match_cells
 from livestage.feed.proposer.names import TIME_NAME
 from livestage.feed.proposer.samples import LayoutSample
@@ -16,7 +15,8 @@ from livestage.feed.proposer.samples import LayoutSample
 def select_required_column(sample: LayoutSample, names: list[str]) -> str | None:
     """Return the first of `names` that only rows with a label leave empty."""
     labels, indices = _find_labels(sample)
-    is_label = match_cells(labels, SUMMARY_LABEL)
+    texts = pa.concat_arrays([item.table.records.texts for item in sample.tables])
+    is_label = match_cells(labels, SUMMARY_LABEL) | match_cells(texts, TOTAL_CELL)
     for name in names:
         is_empty = match_cells(sample.get_cells(name), "^$")
         is_other = (indices != sample.layout.names.index(name)).any() or TIME_NAME.fullmatch(name)
@@ -40,7 +40,7 @@ def propose_summary_rows(sample: LayoutSample, required_name: str | None) -> Lit
 
 
 def _find_labels(sample: LayoutSample) -> tuple[pa.Array, np.ndarray]:
-    labels, indices = zip(*(find_labels(item.table.records) for item in sample.tables), strict=True)
+    labels, indices = zip(*(item.table.records.find_first_cells() for item in sample.tables), strict=True)
     return pa.concat_arrays(labels), np.concatenate(indices)
 
 
