@@ -1,26 +1,28 @@
 """An in-memory `BatchReceiver`, and a feed that submits to it."""
 
-import contextlib
 import random
 
 import numpy as np
 
 from livestage.client.errors import ConflictError
 from livestage.compute.model import PipelineModel
-from livestage.feed.batchers import RowBatcher
-from livestage.feed.csv_reader.options import CsvOptions
-from livestage.feed.file_identity import Declarations
+from livestage.feed.files.identity import Declarations
 from livestage.feed.notices import Notices
-from livestage.feed.read_log import ReadLog
-from livestage.feed.stream_feed import resume_feed
+from livestage.feed.producer import StreamOptions, feed_stream, open_state
+from livestage.feed.row_batcher import RowBatcher
+from livestage.feed.schema import Schema
+from livestage.feed.stream import ResumeOptions
 from livestage.feed.submission import Submitter
 from livestage.forecasting.batcher import create_batcher
 from livestage.forecasting.jobs import create_forecaster_job
-from livestage.protocol.batches import decode_batch
+from livestage.forecasting.proposal import propose_series
+from livestage.protocol.api import ProducerResponse
+from livestage.protocol.batches import decode_batch, encode_batch, read_cursor
 
 HEADER = "time,value\n"
 ROWS_PER_BATCH = 4
 JOB = create_forecaster_job(patch_count=2, patch_length=4, batch_rows=ROWS_PER_BATCH)
+STATE_NAME = "test.sqlite"
 
 
 class ValueModel(PipelineModel):
@@ -43,10 +45,15 @@ class FakeCluster:
         self.batches = []
         self.errors = []
         self.crash_probability = crash_probability
+        self.trimmed_count = 0
         self._random = random.Random(seed)
 
-    def get_last_sequence(self, producer):
-        return len(self.batches)
+    def get_producer(self, producer):
+        cursor = read_cursor(self.batches[-1]) if self.batches and self.batches[-1] else None
+        return ProducerResponse(len(self.batches), cursor)
+
+    def iterate_cursors(self):
+        return filter(None, map(read_cursor, filter(None, self.batches[self.trimmed_count :])))
 
     def submit_batch(self, batch, producer, sequence, timeout_s):
         self._crash_randomly()
@@ -62,6 +69,10 @@ class FakeCluster:
     def list_values(self):
         return [value for batch in self.batches for value in decode_batch(batch)["value"].tolist()]
 
+    def list_tensors(self):
+        """Return the batches without their cursors."""
+        return [encode_batch(decode_batch(batch)) for batch in self.batches]
+
     def _crash_randomly(self):
         if self._random.random() < self.crash_probability:
             raise CrashError
@@ -76,41 +87,45 @@ def append_text(path, text):
         file.write(text)
 
 
-def create_test_batcher(job=None, rows_per_batch=None, seed=0, report=print, **options):
+def create_test_batcher(job=None, rows_per_batch=None, seed=0, report=print):
     """Without `job`, the batcher is that of `ValueModel`."""
     if job is None:
-        return RowBatcher(ValueModel(), CsvOptions(**options), rows_per_batch, Notices(report))
-    return create_batcher(job, CsvOptions(**options), rows_per_batch, seed, Notices(report))
+        return RowBatcher(ValueModel(), rows_per_batch, Notices(report))
+    return create_batcher(job, rows_per_batch, seed, Notices(report))
 
 
 def feed_source(
-    source,
+    path,
     cluster,
-    log_paths,
+    state_directory=None,
     should_follow=False,
+    *,
+    job=None,
+    rows_per_batch=None,
+    seed=0,
     timeout_s=None,
     should_discard=False,
-    job_revision=0,
+    should_forget=False,
     new_files=(),
     continued_files=(),
-    end_sequences=None,
-    **options,
+    predecessors=(),
+    notices=None,
+    schema=None,
+    **keys,
 ):
-    """Return the feed's batcher and its notices. `options` are those of `create_test_batcher`."""
-    notices = []
-    with contextlib.ExitStack() as resources:
-        logs = [resources.enter_context(ReadLog(path)) for path in log_paths]
+    """Return the batcher and the notices. `predecessors` has state directories and last sequence numbers."""
+    notices = [] if notices is None else notices
+    batcher = create_test_batcher(job, rows_per_batch, seed, notices.append)
+    directories = [(state_directory, None), *predecessors] if state_directory else []
+    options = StreamOptions(
+        schema or Schema(**keys),
+        None if isinstance(batcher, RowBatcher) else propose_series,
+        should_follow,
+        Declarations(tuple(new_files), tuple(continued_files)),
+        ResumeOptions(should_discard, should_forget, cluster.iterate_cursors),
+        [(directory / STATE_NAME, sequence) for directory, sequence in directories],
+    )
+    with open_state(options.state_paths) as state:
         submitter = Submitter(cluster, "test", notices.append, timeout_s=timeout_s)
-        feed = resume_feed(
-            source,
-            lambda: create_test_batcher(report=notices.append, **options),
-            submitter,
-            logs,
-            should_discard,
-            job_revision,
-            Declarations(new_files, continued_files),
-            should_follow,
-            end_sequences,
-        )
-        feed.run(should_follow)
-    return feed.batcher, notices
+        feed_stream(path, batcher, submitter, state, options)
+    return batcher, notices

@@ -150,7 +150,7 @@ def list_state_paths(
 
 
 def iterate_cursors(client: "Client", producer: str) -> Iterator[str]:
-    """Yield the cursors of the producer's batches in the job's log. Reading it needs an operator's certificate."""
+    """Yield the producer's cursors in the job's log, which only an operator's certificate may read."""
     from livestage.client.errors import AccessDeniedError
 
     with contextlib.suppress(AccessDeniedError):
@@ -166,7 +166,7 @@ def iterate_cursors(client: "Client", producer: str) -> Iterator[str]:
 
 
 def has_model_update(manifest: "JobManifest") -> bool:
-    """Whether an update preceded the first upgrade, or followed it. An upgrade's own revision changes no batch."""
+    """The revision of an upgrade changes no batch."""
     legacy = manifest.legacy_revision
     is_upgrade = legacy is not msgspec.UNSET and not legacy.options_patch
     return (manifest.revision or 0) > is_upgrade

@@ -102,4 +102,4 @@ class SeriesBatcher(Batcher):
 
     @abc.abstractmethod
     def check_usable(self, source_name: str) -> None:
-        """Raise `InvalidInputError` if there has been no batch, and the rows so far are not enough for one."""
+        """Raise `InvalidInputError` if the rows so far are not enough for a first batch."""

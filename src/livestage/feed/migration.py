@@ -2,7 +2,7 @@
 
 Those kept a *read log* of JSON lines. Version 1 has the file, the count and a digest of each batch's rows.
 Versions 2 to 5 have a checkpoint at one batch, the position in each file, and the later rows. This module
-finds the files again, and writes a state file with the cursor that the last batch lacks. It changes no read log.
+finds the files again, and writes a state file with the cursor that the last batch lacks.
 """
 
 import contextlib
@@ -143,7 +143,7 @@ def _parse_version_1(lines: Sequence[bytes], last_sequence: int) -> ReadLog:
 
 def _parse_checkpoint(checkpoint: dict[str, Any], updates: list[Any], last_sequence: int) -> ReadLog:
     positions = {int(key): item for update in updates for key, item in update["positions"].items()}
-    files = {key: LoggedFile(p[0], *p[2], position=p, anchor=p[4]) for key, p in positions.items()}
+    files = {key: LoggedFile(p[0], p[2][0], p[2][1], position=p, anchor=p[4]) for key, p in positions.items()}
     remaining_count = (last_sequence - checkpoint["sequence"]) * checkpoint["rows_per_batch"]
     is_complete, rejected_ids = remaining_count >= 0, updates[-1].get("rejected_file_ids", ())
     unsubmitted_ids = set()
@@ -224,7 +224,7 @@ class Migration:
         self._state.commit()
 
     def _prepare_schema(self, log: ReadLog | None) -> None:
-        """The log's options and roles set the keys. Its roles are void if the files lack their columns now."""
+        """The log's options set the keys, and so do its roles if the files still have their columns."""
         source, roles = self._source, dict[str, Role]()
         if log and log.checkpoint:
             source.schema = override_keys(create_stated_schema(**log.checkpoint["options"]), source.schema)
@@ -263,9 +263,9 @@ class Migration:
                     f"the source yields {sequence - 1} batches, but an earlier release has submitted "
                     f"{self._sequence}, and the state directory lacks their read log"
                 )
-            if is_directory or sequence == self._sequence:
-                if not self._submitter.has_batch(batcher.build_batch([c.rows for c in chunks]), sequence):
-                    raise create_mismatch_error(self._submitter, sequence)
+            parts, is_compared = [chunk.rows for chunk in chunks], is_directory or sequence == self._sequence
+            if is_compared and not self._submitter.has_batch(batcher.build_batch(parts), sequence):
+                raise create_mismatch_error(self._submitter, sequence)
 
     def _count_batches(self, batcher: SeriesBatcher) -> SeriesCursor:
         """Without a read log, the first rows of the source count as those of the job's batches."""
@@ -334,11 +334,8 @@ class Migration:
         new_names, unmatched = [name for name in files if name not in logged_names], []
         for logged in sorted(logged_files, key=LoggedFile.is_removed):
             related = groups.get(self._rotations.get_current_name(logged.name), [])
-            moved = (
-                []
-                if logged.is_removed()
-                else [inode_names.get((logged.position and logged.position[1][0]) or -1), *new_names]
-            )
+            inode_name = inode_names.get(logged.position[1][0] if logged.position else -1, "")
+            moved = [] if logged.is_removed() else [inode_name, *new_names]
             names = [name for name in dict.fromkeys([logged.name, *related, *moved]) if name in files]
             if name := next((name for name in names if self._is_same_file(logged, files[name])), None):
                 self._continue_file(logged, files.pop(name))
@@ -439,7 +436,7 @@ class Migration:
 
     def _create_scanner(self, file: ListedFile) -> FileScanner:
         reader = self._source.create_reader(file.name, is_quiet=True)
-        return FileScanner(reader, get_stem(self._rotations.get_current_name(file.name)))
+        return FileScanner(reader, self._rotations.get_stem(file.name))
 
     def _read_file(self, file: ListedFile) -> Iterator[Chunk]:
         yield from (scanner := self._create_scanner(file)).iterate_chunks(file)
@@ -491,10 +488,10 @@ class Migration:
 
 def _create_changed_error(name: str, logged: LoggedFile) -> SourceChangedError:
     return SourceChangedError(
-        f"{name} does not start with the {logged.submitted_count} rows that an earlier release submitted from "
-        f"{logged.name}, or that release read them differently",
-        f"Restore the file, or pass --continue-file {name} to skip that many rows, or --new-file {name} to feed "
-        "all its rows",
+        f"{name} does not start with the {logged.submitted_count} rows that an earlier release submitted "
+        f"from {logged.name}, or that release read them differently",
+        f"Restore the file, or pass --continue-file {name} to skip that many rows, or --new-file {name} to "
+        "feed all its rows",
     )
 
 
@@ -507,20 +504,25 @@ def migrate_stream(
 ) -> str | None:
     """Return the cursor of a last batch that has none, or `None` for a new producer.
 
-    `state_paths` are those of this job and its predecessors, with the producer's last sequence number in each.
+    See `StreamOptions.state_paths`.
     """
     sequence, base = submitter.progress.last_sequence, state.properties.base_cursor
     if base is None or base[0] != sequence:
-        log = None
-        for path, end_sequence in state_paths:
-            if log is None and (log_path := path.with_suffix(READ_LOG_SUFFIX)).exists():
-                if (log := parse_read_log(log_path, sequence)) and end_sequence not in (None, sequence):
-                    log.is_complete = False
+        log = _find_read_log(state_paths, sequence)
         if not sequence and (state.properties.schema or not (log and log.is_complete and log.files)):
             return None
         Migration(source, batcher, submitter, state).run(log)
     assert state.properties.base_cursor is not None
     return state.properties.base_cursor[1]
+
+
+def _find_read_log(state_paths: Sequence[tuple[Path, int | None]], sequence: int) -> ReadLog | None:
+    for path, end_sequence in state_paths:
+        log_path = path.with_suffix(READ_LOG_SUFFIX)
+        if log_path.exists() and (log := parse_read_log(log_path, sequence)):
+            # The batches after a predecessor's last one can have another size.
+            return replace(log, is_complete=log.is_complete and end_sequence in (None, sequence))
+    return None
 
 
 def parse_batch_range(text: str) -> tuple[int, int]:
@@ -539,7 +541,7 @@ def migrate_steps(
     stated_ranges: Sequence[tuple[int, int]],
     has_earlier_model: bool,
 ) -> int:
-    """Return the row after the last batch of a `--steps` producer, which depends on all earlier batch sizes."""
+    """Return the row after the last batch of a `--steps` producer. It depends on all earlier sizes."""
     sequence, size = submitter.progress.last_sequence, batches.rows_per_batch
     if not (sequence and size) or submitter.resumed_cursor is not None:
         return 0
@@ -568,6 +570,7 @@ def migrate_steps(
         return stop
     raise SourceChangedError(
         f"batch {sequence} of these rows is not the one that an earlier release submitted",
-        f"Restore the data and the options. If the model or its batch size was updated, pass --earlier-batches "
-        f"{sequence}xROWS, where ROWS is the earlier --rows-per-batch, or COUNTxROWS for each size, in order",
+        f"Restore the data and the options. If the model or its batch size was updated, pass "
+        f"--earlier-batches {sequence}xROWS, where ROWS is the earlier --rows-per-batch, or COUNTxROWS for "
+        "each size, in order",
     )

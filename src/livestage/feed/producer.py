@@ -58,7 +58,9 @@ def feed_stream(
     if state.is_inherited and source_path != state.properties.source_path:
         records.clear()  # A successor's new input may reuse the names of the old one.
     state.properties.source_path = source_path
-    on_rejected = state.path and _create_rejection_writer(state.path.with_suffix(REJECTED_ROWS_SUFFIX))
+    on_rejected = (
+        _create_rejection_writer(state.path.with_suffix(REJECTED_ROWS_SUFFIX)) if state.path else None
+    )
     read_options = ReadOptions(
         options.propose_series,
         schema == stored,

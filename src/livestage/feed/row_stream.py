@@ -85,8 +85,8 @@ class RowStream(Stream):
             if not self._options.should_forget_positions:
                 raise SourceChangedError(
                     f"{state.path} and the job's log lack the positions in some files that were fed",
-                    "Restore the newest copy of that file. Otherwise move away all files that were fed to their "
-                    "end, and pass --forget-positions",
+                    "Restore the newest copy of that file. Otherwise move away all files that were fed to "
+                    "their end, and pass --forget-positions",
                 )
         state.replace_positions(progress.last_sequence, table.positions)
         return table

@@ -95,6 +95,10 @@ class SeriesStream(Stream):
         except ModelCodeError:
             raise
         except InvalidInputError as error:
+            if self._state.path is not None:
+                self._notices.report_once(
+                    f"if you correct rows that were fed, also delete {self._state.path}"
+                )
             self._reject_rows(error, self._stored_chunks, {chunk.partition}, set())
 
     def _submit_batches(self, batches: Iterator[tuple[BatchBuilder, SeriesCursor]]) -> None:

@@ -101,8 +101,8 @@ class Source(Protocol):
     def read_chunks(self, positions: Mapping[str, Position]) -> Iterator[Chunk | None]:
         """Yield the rows after `positions`, and all rows of a partition that has none.
 
-        `positions` is ordered from the least to the most recently advanced. The feed advances it to the end of
-        each chunk before it takes the next. `None` means that there are no further rows for now.
+        `positions` is ordered from the least to the most recently advanced. The feed advances it to the
+        end of each chunk before it takes the next. `None` means that there are no further rows for now.
         """
 
 

@@ -1,7 +1,7 @@
 """Numbers the batches of a producer, and submits each with its cursor.
 
-The job accepts each sequence number once, and stores the cursor with the batch. So the last cursor says exactly
-which rows the job has, whatever happened to the feed or to the job.
+The job accepts each sequence number once, and stores the cursor with the batch. So the last cursor says
+exactly which rows the job has, whatever happened to the feed or to the job.
 """
 
 import time

@@ -107,7 +107,7 @@ class OpenFile:
         return bytes(data)
 
     def sync_file(self) -> None:
-        """Make what was read durable, so that a power loss cannot leave the file shorter than its position."""
+        """Make what was read durable, so that a power loss cannot take submitted rows from the file."""
         try:
             os.fdatasync(self._raw.fileno())
         except OSError as error:

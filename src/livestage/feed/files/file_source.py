@@ -79,4 +79,4 @@ class FileSource(CsvInput):
                 raise error
             if not isinstance(error, FileChangedError):
                 limit = f" up to {DOUBT_TIMEOUT_S:.0f} s" * (name in self._doubt_times)
-                self.notices.report_once(f"waiting{limit} for {name}: {error}", (name, type(error)))
+                self.notices.report_once(f"waiting{limit} for {name}: {error}", (name, type(error).__name__))

@@ -2,9 +2,9 @@
 
 A partition is named after the digest of its first row, and a file continues it if it starts with all the rows
 that were read from it. Two things are too weak to identify a file, because independent files share them: a
-first row alone, and rows that are all equal. So files differ if their *heads* differ, which end with the first
-row that is unlike the first. Without a head, the file's name must also be that of the earlier one, apart from
-rotation and compression, or the earlier file must have just disappeared.
+first row alone, and rows that are all equal. So files differ if their *heads* differ, which end with the
+first row that is unlike the first. Without a head, the file's name must also be that of the earlier one,
+apart from rotation and compression, or the earlier file must have just disappeared.
 
 Each other case has two readings, and is refused until the user declares one.
 """
@@ -172,36 +172,31 @@ class Identifier:
 
     def identify_file(self, name: str, probe: Probe, is_start_of: Callable[[str], bool]) -> Decision:
         """`is_start_of` tells whether another file starts with all rows of this one."""
-        if (partition := self.find_match(name, probe)) is not None:
-            return self._identify_match(name, probe, partition)
+        if (match := self.find_match(name, probe)) is not None:
+            return self._identify_match(name, probe, match)
         candidates = self._list_candidates(name, probe)
-        for partition in candidates:
+        for partition in candidates if name not in self._declarations.new_files else ():
             others = [other for other in self._holders.get(partition, ()) if other != name]
-            if others and probe.end and probe.end.offset < self._positions[partition].offset:
-                if name not in self._declarations.new_files and any(map(is_start_of, others)):
-                    self._report_copy(name, others[0])
-                    return Decision(partition)
+            if self._is_shorter(probe, partition) and any(map(is_start_of, others)):
+                self._report_copy(name, others[0])
+                return Decision(partition)
         if candidates:
             partition = self._earlier[name] if self._earlier.get(name) in candidates else candidates[-1]
-            count, _, earlier_name = self._positions[partition]
-            is_shorter = probe.end is not None and probe.end.offset < count
-            change = "lacks some of" if is_shorter else "starts like, but differs from,"
-            return self._resolve_doubt(
-                name, probe, partition, f"{name} {change} the {count} rows that were read from {earlier_name}"
+            count, _, other_name = self._positions[partition]
+            change = (
+                "lacks some of" if self._is_shorter(probe, partition) else "starts like, but differs from,"
             )
+            change = f"{name} {change} the {count} rows that were read from {other_name}"
+            return self._resolve_doubt(name, probe, partition, change)
         if (earlier_name := self._find_replaced_name(name)) is not None:
             count = self._positions[partition := self._earlier[earlier_name]].offset
             change = f"{name} does not start with the {count} rows that were read from {earlier_name}"
             return self._resolve_doubt(name, probe, partition, f"{change}, and no other file does")
-        is_reported = self._is_strict and not self._is_name_required
-        if (
-            is_reported
-            and (others := self._partitions.get(probe.key))
-            and not probe.head.offset
-            and others[-1] in self._positions
-        ):
-            earlier_name = self._positions[others[-1]].name
-            self._report(f"{name} has only the first row of {earlier_name}, and is read as another file")
+        if self._is_strict and not self._is_name_required:
+            for partition in self._partitions.get(probe.key, [])[-1:]:
+                if partition in self._positions and self._has_rows(probe, partition):
+                    other_name = self._positions[partition].name
+                    self._report(f"{name} starts with the equal rows of {other_name}, and is read as new")
         return self._create_decision(probe)
 
     def _identify_match(self, name: str, probe: Probe, partition: str) -> Decision:
@@ -242,24 +237,37 @@ class Identifier:
 
     def _list_candidates(self, name: str, probe: Probe) -> list[str]:
         """Return the partitions with the file's first row that neither the head nor the name excludes."""
-        candidates = []
-        for partition in self._partitions.get(probe.key, ()):
-            if (position := self._positions.get(partition)) is None:
-                continue
-            head = self._index.heads.get(partition)
-            if probe.head.offset and head not in (None, probe.head.digest):
-                # The rows of a partition without a head may be the start of the file's head.
-                if not self._has_rows(probe, partition) or (head and position.offset < probe.head.offset):
-                    continue
-            has_evidence = self._is_strict and head != 0
-            if self._is_name_required:
-                names = self._earlier_names.get(partition, [])
-                own_name = names[0] if len(names) == 1 else position.name
-                if remove_compression_suffix(name) == remove_compression_suffix(own_name):
-                    candidates.append(partition)
-            elif has_evidence or self._is_related(name, partition) or self._has_disappeared(partition):
-                candidates.append(partition)
-        return candidates
+        return [
+            partition
+            for partition in self._partitions.get(probe.key, ())
+            if partition in self._positions
+            and self._fits_head(probe, partition)
+            and self._fits_name(name, partition)
+        ]
+
+    def _fits_head(self, probe: Probe, partition: str) -> bool:
+        head = self._index.heads.get(partition)
+        if not probe.head.offset or head in (None, probe.head.digest):
+            return True
+        # The rows of a partition without a head may be the start of the file's head.
+        is_decided = not head or self._positions[partition].offset >= probe.head.offset
+        return is_decided and self._has_rows(probe, partition)
+
+    def _fits_name(self, name: str, partition: str) -> bool:
+        earlier_name, earlier_names = self._positions[partition].name, self._earlier_names.get(partition, [])
+        if self._is_name_required:
+            own_name = earlier_names[0] if len(earlier_names) == 1 else earlier_name
+            return remove_compression_suffix(name) == remove_compression_suffix(own_name)
+        if self._is_strict:
+            has_disappeared = bool(earlier_names) and partition not in self._kept
+            return self._has_head(partition) or has_disappeared or self._is_related(name, partition)
+        # A file's stem can be the id of its series, so equal files with other stems are other data.
+        if self.rotations.get_stem(name) == self.rotations.get_stem(earlier_name):
+            return True
+        return self._is_related(name, partition) and name in self._holders.get(partition, [name])
+
+    def _is_shorter(self, probe: Probe, partition: str) -> bool:
+        return probe.end is not None and probe.end.offset < self._positions[partition].offset
 
     def _has_rows(self, probe: Probe, partition: str) -> bool:
         position = self._positions[partition]
@@ -272,17 +280,17 @@ class Identifier:
         names = {self._positions[partition].name, *self._earlier_names.get(partition, ())}
         return self.rotations.get_current_name(name) in map(self.rotations.get_current_name, names)
 
-    def _has_disappeared(self, partition: str) -> bool:
-        return self._is_strict and partition in self._earlier_names and partition not in self._kept
-
     def _find_replaced_name(self, name: str) -> str | None:
         """Return the earlier name, if any, whose rows no file has, and which may have become `name`."""
         current_name = self.rotations.get_current_name(name)
         for earlier_name in (name, remove_compression_suffix(name), f"{name}.gz", current_name):
             partition, record = self._earlier.get(earlier_name), self._index.records.get(earlier_name)
-            if partition in self._positions and partition not in self._holders:
-                if record is None or not record.is_link:
-                    return earlier_name
+            if (
+                partition in self._positions
+                and partition not in self._holders
+                and not (record and record.is_link)
+            ):
+                return earlier_name
         return None
 
     def _report_copy(self, name: str, original_name: str) -> None:

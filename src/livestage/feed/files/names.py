@@ -65,6 +65,13 @@ class Rotations:
         candidates = self._directories.get(base, [directory])
         return posixpath.join(min(candidates, key=lambda other: _get_distance(directory, other)), base)
 
+    def get_stem(self, name: str) -> str:
+        """Return the id of the file's series. A part in a subdirectory has that of its current file."""
+        own_name, current_name = remove_rotation_suffix(name), self.get_current_name(name)
+        directory, base = posixpath.split(current_name)
+        is_below = own_name.startswith(posixpath.join(directory, "")) and posixpath.basename(own_name) == base
+        return get_stem(current_name if is_below else name)
+
     def is_rotated(self, name: str) -> bool:
         return self.get_current_name(name) != remove_compression_suffix(name)
 

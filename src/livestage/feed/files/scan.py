@@ -22,7 +22,6 @@ from livestage.feed.files.identity import (
 )
 from livestage.feed.files.names import (
     Rotations,
-    get_stem,
     is_compressed,
     remove_compression_suffix,
 )
@@ -61,10 +60,12 @@ class ScanHistory:
 
 
 def list_samples(files: Mapping[str, ListedFile], should_follow: bool) -> list[SampleFile]:
-    groups = Rotations(files).sort_names({name: file.modification_time_ns for name, file in files.items()})
+    groups = (rotations := Rotations(files)).sort_names(
+        {name: file.modification_time_ns for name, file in files.items()}
+    )
     return [
-        SampleFile(name, partial(read_start, files[name]), not should_follow, get_stem(current_name))
-        for current_name, names in groups.items()
+        SampleFile(name, partial(read_start, files[name]), not should_follow, rotations.get_stem(name))
+        for names in groups.values()
         for name in names
     ]
 
@@ -334,10 +335,10 @@ class Scan:
 
     def _create_scanner(self, name: str, is_quiet: bool) -> FileScanner:
         reader = self._source.create_reader(name, is_quiet, self._default_headers[name])
-        return FileScanner(reader, get_stem(self._rotations.get_current_name(name)))
+        return FileScanner(reader, self._rotations.get_stem(name))
 
     def _delete_records(self) -> None:
-        """Once a name was seen without a file, a new file may have it. A truncation alone is no such proof."""
+        """Once a name was seen without a file, a new file may have it. An empty file does not free it."""
         unsettled_names = set(map(self._rotations.get_current_name, self.errors))
         for name in self._empty_names.union(self._records.keys() - self.files.keys()) & self._records.keys():
             if self._rotations.get_current_name(name) in unsettled_names:
