@@ -12,6 +12,8 @@ import typer
 from livestage.feed.schema import Schema, load_schema
 from livestage.feed.schema_options import FILE_COLUMN, NO_COLUMN, create_stated_schema, override_keys
 
+DEFAULT_SCHEMA = Schema()
+
 
 class DateOrder(enum.Enum):
     DAY_FIRST = "dmy"
