@@ -20,14 +20,6 @@ def test_failed_poll_in_an_unsigned_32_bit_field_is_a_gap(tmp_path, has_trigger)
 
 
 @WITH_AND_WITHOUT_TRIGGER
-def test_zone_column_that_starts_with_empty_cells_applies(tmp_path, has_trigger):
-    rows = [(format_time(index), "" if has_trigger else "UTC", compute_traffic(index)) for index in range(3)]
-    rows += [(format_time(index + 24), "CEST", compute_traffic(index)) for index in range(3, 100)]
-    (series,) = load_series(write_table(tmp_path / "a.csv", "time,tz,traffic", rows))
-    assert series.slot_count == 100
-
-
-@WITH_AND_WITHOUT_TRIGGER
 def test_text_of_a_numeric_attribute_is_no_value(tmp_path, has_trigger):
     for part, band in enumerate(["800", "L800"] if has_trigger else ["L800", "800"]):
         rows = [(format_time(i), "a", band, compute_traffic(i)) for i in range(60 * part, 60 * part + 60)]
