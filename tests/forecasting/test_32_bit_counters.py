@@ -70,7 +70,7 @@ def test_one_fast_port_is_named_and_stops_no_feed(tmp_path):
 
 @WITH_AND_WITHOUT_TRIGGER
 @pytest.mark.parametrize("evidence", ["ifHCInOctets", "ifInUcastPkts", "lateness"])
-def test_32_bit_counter_is_refused_if_the_file_shows_further_wraps(tmp_path, evidence, has_trigger):
+def test_32_bit_counter_is_not_used_if_the_file_shows_further_wraps(tmp_path, evidence, has_trigger):
     rows = []
     for index, total in enumerate(compute_totals(200, 1e7)):
         time_s = 300 * index + index**2 % 7 * (evidence == "lateness")
@@ -80,6 +80,10 @@ def test_32_bit_counter_is_refused_if_the_file_shows_further_wraps(tmp_path, evi
     path = write_table(tmp_path / "port.csv", f"time,ifInOctets,{evidence}", rows)
     if evidence == "lateness":
         assert len(load_after_refusal(path, "max_rate = 14316557.0")) == 1
+    elif has_trigger and evidence == "ifHCInOctets":
+        notices = []
+        assert list(load_values(path, notices.append)) == ["port/ifhcinoctets"]
+        assert any("more often than its values show" in notice for notice in notices)
     elif has_trigger:
         with pytest.raises(SchemaError, match="more often than its values show"):
             load_series(path)

@@ -56,6 +56,7 @@ def feed_table(directory, table, cluster, **options):
         ("technology", np.where(NOISE > 1, "LTE", "NR")),
         ("modulation", np.array(["qpsk", "qam", "bpsk"])[RUNS]),
         ("firmware_train", np.where(INDICES < 200, "old", "new")),
+        ("outage", np.where(INDICES > 500, "fiber cut", "")),
         ("status", np.where(RUNS > 0, "up", "degraded")),
         ("comment", np.where(INDICES % 97 == 50, "reboot 2", "")),
         ("day_id", INDICES // 288),

@@ -24,6 +24,7 @@ MIN_PACKET_OCTETS = 20
 """An IPv4 header."""
 
 _OCTETS_NAME = re.compile(r"(if_?)(in|out)(_?)octets", re.IGNORECASE)
+_64_BIT_NAME = r"\1HC\3\2\3Octets"
 _SPEED_NAMES = {"ifSpeed": 1 / 8, "if_speed": 1 / 8, "ifHighSpeed": 1e6 / 8, "if_high_speed": 1e6 / 8}
 """With the octets per second of one unit."""
 
@@ -64,7 +65,8 @@ class MetricRoles:
         if (error := self._find_error(series_index, role, schema)) is None:
             return role
         can_wait = self._is_stream and len(self.members) > 1 and count < MAX_UNDECIDED_OBSERVATIONS
-        if not can_wait and count >= 2 * self._checked_counts.get(role_key, 0):
+        has_substitute = role is Role.COUNTER32 and self._find_sibling(key, _64_BIT_NAME) is not None
+        if not can_wait and not has_substitute and count >= 2 * self._checked_counts.get(role_key, 0):
             members = [
                 index for index in self._select_members(role_key) if np.ptp(self._get_sample(index).values)
             ]
@@ -136,7 +138,7 @@ class MetricRoles:
             times
         ):
             return None
-        if octets := self._find_sibling(key, r"\1HC\3\2\3octets"):
+        if octets := self._find_sibling(key, _64_BIT_NAME):
             is_slower = _is_slower(sample, octets, 1, counters.MODULUS / 2)
         else:
             packets = self._find_sibling(key, r"\1\2\3Ucast\3Pkts")
@@ -159,7 +161,7 @@ class MetricRoles:
         """Return the same interface's series whose name has `replacement` for that of the octet counter."""
         if not _OCTETS_NAME.search(key.get_name()):
             return None
-        cells = tuple(_OCTETS_NAME.sub(replacement.replace("octets", "Octets"), cell) for cell in key.cells)
+        cells = tuple(_OCTETS_NAME.sub(replacement, cell) for cell in key.cells)
         sibling = SeriesKey(cells, _OCTETS_NAME.sub(replacement, key.column).lower(), key.kinds)
         series_index = self._index.find_series(sibling)
         sample = None if series_index is None else self._get_sample(series_index)

@@ -49,7 +49,7 @@ _TEXT_ATTRIBUTE_NAME = re.compile(r"if_?alias|zone|rack|peer|city|country|antenn
 _STATE_NAME = re.compile(
     r"stat(e|us)|mod(e|ulation)|version|firmware|release|label|class|level|phase|profile|plan|tier|event|alarm|"
     r"severity|quality|speed|capacity|weather|season|year|quarter|week|day|month|shift|peak|anomal|"
-    r"(^|_)(rat|is|has|flag)(_|$)"
+    r"reason|cause|message|(^|_)(rat|is|has|flag|dow|doy|hour|msg|info)(_|$)"
 )
 """Columns that describe a series' state, which may change once and for all."""
 _SOURCE_NAME = re.compile(r"descr|export")
@@ -270,7 +270,13 @@ def _check_hidden_ids(table: _Table, names: list[str], kinds: dict[str, _Kind]) 
         if measurements := [table.numbers[other][rows] for other in value_names if other != name]:
             is_label = is_text and not COMMENT_NAME.fullmatch(name) and table.compute_share(name, ".") >= 0.5
             shares[name] = hidden_ids.compute_conflict_share(column, is_label, table.has_dates, measurements)
-            if not _is_description(name) and _has_consecutive_series(name, column, is_text, measurements):
+            # A single label beside empty cells marks a period.
+            is_marker = is_text and np.ptp(column.values) == 1 and table.compute_share(name, ".") < 1
+            if (
+                not is_marker
+                and not _is_description(name)
+                and _has_consecutive_series(name, column, is_text, measurements)
+            ):
                 consecutive_names.append(name)
     if any(shares.values()):
         name, problem = max(shares, key=shares.__getitem__), "its values share the slots of one series"

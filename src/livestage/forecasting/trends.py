@@ -34,7 +34,7 @@ _COUNTER_NAME = re.compile(
     r"(^|_)if_?(hc)?_?(in|out)_?(octets|[a-z]*_?pkts|errors|discards)$|counter$|cumulative"
 )
 _FLOW_NAME = re.compile(
-    r"octets|pkts|packets|errors|discards|drops|requests|counter|_total$|(bytes|seconds)_total|"
+    r"octets|pkts|packets|errors|discards|drops|requests|counter|(bytes|seconds)_total|"
     rf"(^in|(^|_){_DIRECTION})_?bytes|bytes_?(in|{_DIRECTION})$"
 )
 _RATE_NAME = re.compile(r"(^|_)(rate|ratio|percent|pct|per|s|sec|delta|max|limit|active|pending)(_|$)")
