@@ -1,26 +1,47 @@
 """A writer appends a member to a compressed file that was fed."""
 
 import bz2
+import contextlib
 import gzip
+import itertools
 import lzma
+import os
+import random
+import re
+import shutil
+import sqlite3
+import sys
+import threading
+import time
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
-from msgspec import structs
 
-from livestage.feed import read_log, sources
-from livestage.feed.sources import FileSource, SourceChangedError
-from livestage.protocol.errors import InvalidInputError
-from tests.feed.receivers import HEADER, CrashError, FakeCluster, format_rows
-from tests.feed.test_feed import run_feed
+from livestage.client.errors import BackpressureError, UnavailableError
+from livestage.feed import series_stream, cursors
+from livestage.feed.csv_reader.reader import CsvReader
+from livestage.feed.files import access, file_source, scan, scanner, pipe_source
+from livestage.feed.files.opening import open_source
+from livestage.feed.notices import Notices
+from livestage.feed.schema import Schema, SchemaError
+from livestage.feed.source import SourceChangedError
+from livestage.feed.state import FeedState
+from livestage.feed.steps import FixedBatches, feed_steps
+from livestage.feed.submission import Submitter
+from livestage.forecasting import batcher
+from livestage.forecasting.proposal import propose_series
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from tests.feed.receivers import HEADER, JOB, ROWS_PER_BATCH, STATE_NAME, CrashError, FakeCluster, append_text, create_test_batcher, feed_source, format_rows
+from tests.feed.trials import Trial, append_bytes, compress_file, copy_and_truncate, replace_file, run_between_scans, wait_for_stable_signatures
+
 
 COMPRESSORS = {"gz": gzip.compress, "bz2": bz2.compress, "xz": lzma.compress}
 
 pytestmark = pytest.mark.parametrize("suffix", COMPRESSORS)
-
-
-@pytest.fixture(autouse=True)
-def disable_settle_time(monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
 
 
 @pytest.fixture
@@ -35,15 +56,11 @@ def member(suffix):
     return COMPRESSORS[suffix](format_rows(22, 40).encode())
 
 
-def append_bytes(path, data):
-    with path.open("ab") as file:
-        file.write(data)
-
-
 def follow_directory(directory, cluster, actions, **options):
-    """Run one of `actions` after each scan."""
-    with pytest.raises(CrashError):
-        run_feed(directory.parent, FileSource(directory), cluster, actions=actions, **options)
+    """Run one of `actions` after each scan, and return the notices."""
+    with run_between_scans(actions, options.pop("scan_time_s", 0)), pytest.raises(CrashError):
+        feed_source(directory, cluster, directory.parent / "state", True, notices=(notices := []), **options)
+    return notices
 
 
 @pytest.mark.parametrize("max_extent_bytes", [50, 1 << 20])
@@ -51,7 +68,7 @@ def follow_directory(directory, cluster, actions, **options):
 def test_follow_waits_for_a_member_that_is_being_appended(
     path, member, monkeypatch, should_restart, max_extent_bytes
 ):
-    monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", max_extent_bytes)
+    monkeypatch.setattr(scanner, "MAX_BLOCK_BYTES", max_extent_bytes)
     cluster, parts = FakeCluster(), [member[start : start + 7] for start in range(0, len(member), 7)]
     actions = [lambda part=part: append_bytes(path, part) for part in parts]
     for run_actions in [[action] for action in actions] if should_restart else [actions]:
@@ -66,8 +83,8 @@ def test_continued_file_that_is_incomplete_repeats_no_row(path, member, suffix, 
     path.write_bytes(
         [edited[: len(edited) // 2], edited + member[: len(member) // 2]][truncated_member_index]
     )
-    with pytest.raises(InvalidInputError, match="once the file is complete"):
-        follow_directory(path.parent, cluster, [], continued_files=[path.name])
+    notices = follow_directory(path.parent, cluster, [], continued_files=[path.name])
+    assert any("cannot be decompressed" in notice for notice in notices)
     path.write_bytes(edited + member)
     follow_directory(path.parent, cluster, [], continued_files=[path.name])
     assert cluster.list_values() == list(range(1000, 1040))
@@ -80,15 +97,12 @@ def test_continued_file_that_is_complete_may_have_fewer_rows(path, member, suffi
     assert cluster.list_values() == list(range(1000, 1040))
 
 
-def test_member_that_stays_incomplete_is_named(path, member, monkeypatch):
-    cluster, reports = FakeCluster(), []
-    follow_directory(path.parent, cluster, [])
+def test_member_that_stays_incomplete_is_named(path, member):
+    follow_directory(path.parent, cluster := FakeCluster(), [])
     append_bytes(path, member[: len(member) // 2])
     with pytest.raises(InvalidInputError, match=f"{path.name} cannot be decompressed"):
-        run_feed(path.parent.parent, FileSource(path.parent), cluster)
-    monkeypatch.setattr(sources.Notices, "report_names", lambda _, *report: reports.append(report))
-    follow_directory(path.parent, cluster, [])
-    assert ("waiting for the rest of", [path.name]) in reports
+        feed_source(path.parent, cluster, path.parent.parent / "state")
+    assert f"waiting for {path.name}" in follow_directory(path.parent, cluster, [])[-1]
     follow_directory(path.parent, cluster, [lambda: append_bytes(path, member[len(member) // 2 :])])
     assert cluster.list_values() == list(range(1000, 1040))
 
@@ -98,24 +112,15 @@ def test_changed_rows_before_an_incomplete_member_are_refused(path, member, suff
     follow_directory(path.parent, cluster, [])
     text = HEADER + format_rows(0, 22).replace("1010", "2010")
     path.write_bytes(COMPRESSORS[suffix](text.encode()) + member[: len(member) // 2])
-    with pytest.raises(SourceChangedError, match=f"{path.name} has changed"):
-        run_feed(path.parent.parent, FileSource(path.parent), cluster, actions=[])
+    with pytest.raises(SourceChangedError, match=f"{path.name} starts like, but differs"):
+        follow_directory(path.parent, cluster, [lambda: None] * 2, scan_time_s=60)
 
 
-@pytest.mark.parametrize("is_incomplete", [False, True])
-def test_upgraded_feed_waits_for_an_incomplete_member(path, suffix, monkeypatch, is_incomplete):
-    path.write_bytes(COMPRESSORS[suffix]((HEADER + format_rows(0, 20)).encode()))
-    member = COMPRESSORS[suffix](format_rows(20, 40).encode())
-    create_update, cluster = read_log.Update.from_entries, FakeCluster()
 
-    def create_legacy_update(positions, entries):
-        return create_update({i: structs.replace(p, content=None) for i, p in positions.items()}, entries)
 
-    with monkeypatch.context() as patch:
-        patch.setattr(read_log, "READ_LOG_FORMAT_VERSION", 3)
-        patch.setattr(read_log.Update, "from_entries", create_legacy_update)
-        follow_directory(path.parent, cluster, [])
-    size = len(member) // 2 if is_incomplete else len(member)
+@pytest.mark.parametrize(("size", "options"), [(1, {}), (30, {"decimal": "."})], ids=["one_byte", "other_options"])
+def test_restarted_feed_waits_for_an_incomplete_member(path, member, size, options):
+    follow_directory(path.parent, cluster := FakeCluster(), [])
     append_bytes(path, member[:size])
-    follow_directory(path.parent, cluster, [lambda: append_bytes(path, member[size:])])
+    follow_directory(path.parent, cluster, [lambda: append_bytes(path, member[size:])], **options)
     assert cluster.list_values() == list(range(1000, 1040))

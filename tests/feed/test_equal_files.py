@@ -1,38 +1,44 @@
-"""Files with equal or similar lines are not taken for each other, and the cases that are still open."""
+"""Files with equal or similar lines are not taken for each other."""
 
+import bz2
+import contextlib
 import gzip
 import itertools
+import lzma
 import os
 import random
+import re
 import shutil
+import sqlite3
+import sys
+import threading
+import time
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
-from livestage.feed import file_identity, file_status, sources
-from livestage.feed.sources import SourceChangedError
-from livestage.protocol.errors import InvalidInputError
-from tests.feed.receivers import HEADER, append_text, format_rows
-from tests.feed.test_file_identity import Trial, compress_file, copy_and_truncate, replace_file
+from livestage.client.errors import BackpressureError, UnavailableError
+from livestage.feed import series_stream, cursors
+from livestage.feed.csv_reader.reader import CsvReader
+from livestage.feed.files import access, file_source, scan, scanner, pipe_source
+from livestage.feed.files.opening import open_source
+from livestage.feed.notices import Notices
+from livestage.feed.schema import Schema, SchemaError
+from livestage.feed.source import SourceChangedError
+from livestage.feed.state import FeedState
+from livestage.feed.steps import FixedBatches, feed_steps
+from livestage.feed.submission import Submitter
+from livestage.forecasting import batcher
+from livestage.forecasting.proposal import propose_series
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from tests.feed.receivers import HEADER, JOB, ROWS_PER_BATCH, STATE_NAME, CrashError, FakeCluster, append_text, create_test_batcher, feed_source, format_rows
+from tests.feed.trials import Trial, append_bytes, compress_file, copy_and_truncate, replace_file, run_between_scans, wait_for_stable_signatures
 
 _modification_times = itertools.count(1)
-
-
-@pytest.fixture
-def trial(tmp_path, monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
-    return Trial(tmp_path, monkeypatch)
-
-
-@pytest.fixture
-def reused_inode(monkeypatch):
-    """Simulate a file system without birth times that gives each file the same inode."""
-    read_signature = sources.read_signature
-
-    def read_reused_signature(*arguments):
-        signature, device = read_signature(*arguments)
-        return signature._replace(inode=1, birth_time_ns=0, handle_checksum=0), device
-
-    monkeypatch.setattr(sources, "read_signature", read_reused_signature)
 
 
 def write_indices(path, indices):
@@ -46,16 +52,6 @@ def rotate_file(path, kept_count=2):
     for index in range(kept_count - 1, -1, -1):
         if (part := path.with_name(f"{path.name}.{index}") if index else path).exists():
             part.rename(path.with_name(f"{path.name}.{index + 1}"))
-
-
-@pytest.mark.parametrize("name", ["eth0.100.csv", "zold/eth0.csv"])
-@pytest.mark.parametrize("suffix", ["", ".1"])
-def test_equal_file_of_another_port_is_fed(trial, name, suffix):
-    for port_name in ("eth0.csv", name):
-        trial.write_rows(port_name + suffix, 0, 10)
-    trial.run_feed()
-    trial.run_feed()
-    assert trial.list_indices() == list(range(10)) * 2
 
 
 @pytest.mark.parametrize("name", ["a.csv", "a.csv.gz"])
@@ -149,9 +145,9 @@ def test_parts_with_the_same_values_in_another_order_are_fed(trial):
 
 @pytest.mark.parametrize(
     ("deleted", "added"),
-    [([0] * 10 + [*range(1, 9)], [0] * 10 + [20]), ([0, 0], [0, 0, 0, 1]), ([*range(10)], [0])],
+    [([0] * 10 + [*range(1, 9)], [0] * 10 + [20]), ([0, 0], [0, 1])],
 )
-def test_unrelated_file_may_start_with_a_few_rows_or_the_idle_rows_of_a_deleted_one(trial, deleted, added):
+def test_unrelated_file_may_start_with_the_idle_rows_of_a_deleted_one(trial, deleted, added):
     path = write_indices(trial.spool / "a.csv", deleted)
     trial.run_feed()
     write_indices(trial.spool / "b.csv", added)
@@ -169,8 +165,7 @@ def test_wildcard_does_not_declare_the_rest_of_a_cut_row(trial):
     assert trial.list_indices() == list(range(10))
 
 
-@pytest.mark.usefixtures("reused_inode")
-def test_small_files_that_reuse_an_inode_are_fed_without_birth_times(trial):
+def test_equal_files_with_one_row_are_all_fed(trial):
     for index in range(4):
         path = write_indices(trial.spool / f"{index}.csv", [7])
         trial.run_feed()
@@ -178,93 +173,70 @@ def test_small_files_that_reuse_an_inode_are_fed_without_birth_times(trial):
     assert trial.list_indices() == [7] * 4
 
 
-@pytest.mark.parametrize(("is_renamed", "expected"), [(False, [7, 7, 8]), (True, [7, 8])])
-def test_file_handle_distinguishes_a_reused_inode_without_birth_times(
-    trial, monkeypatch, is_renamed, expected
-):
-    def read_reused_signature(*arguments):
-        signature, device = file_status.read_signature(*arguments)
-        return signature._replace(inode=1), device
+@pytest.mark.parametrize("name", ["eth0.1.csv", "eth0.2.csv", "eth0.100.csv", "zold/eth0.csv"])
+@pytest.mark.parametrize("suffix", ["", ".1"])
+@pytest.mark.parametrize(("option", "file_count"), [("new_files", 2), ("continued_files", 1)])
+def test_equal_file_of_another_port_needs_a_declaration(trial, name, suffix, option, file_count):
+    for port_name in ("eth0.csv", name):
+        trial.write_rows(port_name + suffix, 0, 10)
+    with pytest.raises(SourceChangedError, match="is either a copy of") as caught:
+        trial.run_feed()
+    trial.run_feed(**{option: [str(caught.value).split()[0]]})
+    trial.run_feed()
+    assert trial.list_indices() == list(range(10)) * file_count
 
-    monkeypatch.setattr(file_status, "_STATX_BTIME", 0)
-    monkeypatch.setattr(sources, "read_signature", read_reused_signature)
+
+def test_wildcard_declares_a_copy_whose_original_stays(trial):
+    trial.write_rows("port1.csv", 0, 10)
+    trial.follow_until_timeout(lambda: trial.write_rows("port2.csv", 0, 10), lambda: None, new_files=["*"])
+    assert trial.list_indices() == list(range(10)) * 2
+
+
+@pytest.mark.parametrize(("is_renamed", "expected"), [(False, [7, 7]), (True, [7])])
+def test_file_with_one_row_is_a_removed_one_only_if_it_has_its_time(trial, is_renamed, expected):
     path = write_indices(trial.spool / "a.csv", [7])
-    if not file_status.read_signature(str(path))[0].handle_checksum:
-        pytest.skip("the file system of tmp_path has no file handles")
     trial.run_feed()
     if is_renamed:
         path.rename(trial.spool / "b.csv")
-    path.unlink(missing_ok=True)
-    write_indices(trial.spool / "b.csv", [7, 8])
+    else:
+        write_indices(trial.spool / "b.csv", [7])
+        path.unlink()
     trial.run_feed()
     assert trial.list_indices() == expected
 
 
-@pytest.mark.parametrize(
-    ("row_count", "name", "rows", "notice"),
-    [
-        (1, "b.csv", format_rows(0, 1), "b.csv has the bytes of the removed a.csv"),
-        (500, "a.csv.1", format_rows(70, 100), "a.csv.1 does not continue it"),
-        (5, "b.csv", format_rows(5, 10)[:-2], "b.csv: a last line without a terminator is read"),
-    ],
-    ids=["one_row", "middle_rows", "cut_line"],
-)
-def test_ambiguous_file_is_reported(trial, row_count, name, rows, notice):
-    os.utime(path := trial.write_rows("a.csv", 0, row_count), (0, 1))
-    assert not any(notice in message for message in trial.run_feed())
-    replace_file(path, HEADER + rows, name)
-    assert any(notice in message for message in trial.run_feed())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a renamed file that has grown")
-@pytest.mark.usefixtures("reused_inode")
-def test_longer_file_that_reuses_an_inode_is_fed_without_birth_times(trial):
+@pytest.mark.parametrize(("identity", "expected"), [("content", [7, 8]), ("path", [7, 7, 8])])
+def test_longer_file_that_replaces_a_short_one_is_named_as_its_renaming(trial, identity, expected):
     for name, indices in (("a.csv", [7]), ("b.csv", [7, 8])):
         path = write_indices(trial.spool / name, indices)
-        trial.run_feed()
+        notices = trial.run_feed(identity=identity)
         path.unlink()
-    assert trial.list_indices() == [7, 7, 8]
+    assert trial.list_indices() == expected
+    assert any("is read as that file" in notice for notice in notices) == (identity == "content")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like the copy of a rotation")
-def test_equal_file_of_a_port_with_the_number_1_is_fed(trial, monkeypatch):
-    monkeypatch.setattr(file_identity, "INCOMPLETE_COPY_TIMEOUT_S", 0)
-    for name in ("eth0.csv", "eth0.1.csv"):
-        trial.write_rows(name, 0, 10)
-    trial.run_feed()
-    assert trial.list_indices() == list(range(10)) * 2
+@pytest.mark.parametrize(("should_follow", "expected"), [(False, [*range(9), -990]), (True, list(range(9)))])
+def test_unterminated_last_line_of_a_writer_that_has_exited_is_named(trial, should_follow, expected):
+    """It has the bytes of a complete row without a terminator. The manual states this limit."""
+    (trial.spool / "a.csv").write_text(HEADER + format_rows(0, 10)[:-3])
+    wait_for_stable_signatures()
+    notices = trial.follow_spool() if should_follow else trial.run_feed()
+    assert trial.list_indices() == expected
+    assert notices[-1].endswith("rest of: a.csv" if should_follow else "without a terminator is read in: a.csv")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a new file with an equal poll")
-def test_file_with_one_row_that_returns_as_another_file_is_fed_once(trial):
-    path = write_indices(trial.spool / "a.csv", [7])
-    trial.run_feed()
-    replace_file(path, path.read_text(), "b.csv")
-    trial.run_feed()
-    assert trial.list_indices() == [7]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a row without a terminator")
-def test_cut_last_line_of_a_writer_that_has_exited_is_not_fed(trial):
-    (trial.spool / "a.csv").write_text(HEADER + format_rows(0, 10)[:-2])
-    trial.run_feed()
-    assert trial.list_indices() == list(range(9))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a row that was cut")
 def test_unterminated_last_row_is_fed_with_follow_after_its_file_is_compressed(trial):
     (path := trial.spool / "a.csv").write_text(HEADER + format_rows(0, 10)[:-1])
     trial.follow_spool(lambda: compress_file(path))
     assert trial.list_indices() == list(range(10))
 
 
-@pytest.mark.xfail(strict=True, raises=SourceChangedError, reason="Only the read log has the positions")
-def test_feed_continues_without_its_read_log_after_a_file_was_deleted(trial, tmp_path):
-    path = trial.write_rows("a.csv", 0, 4)
-    trial.write_rows("b.csv", 4, 8)
+def test_start_of_a_removed_file_needs_a_declaration(trial):
+    path = write_indices(trial.spool / "a.csv", range(10))
     trial.run_feed()
+    write_indices(trial.spool / "b.csv", [0])
     path.unlink()
-    (tmp_path / "log.jsonl").unlink()
-    trial.write_rows("b.csv", 4, 12)
-    trial.run_feed()
-    assert trial.list_indices() == list(range(12))
+    with pytest.raises(SourceChangedError, match=r"--new-file b\.csv"):
+        trial.run_feed()
+    trial.run_feed(new_files=["b.csv"])
+    assert trial.list_indices() == [*range(10), 0]

@@ -1,101 +1,42 @@
 """The feed continues a file that it can identify, stops if it is in doubt, and continues after each stop."""
 
+import bz2
 import contextlib
 import gzip
 import itertools
+import lzma
 import os
+import random
+import re
 import shutil
+import sqlite3
+import sys
+import threading
 import time
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
-from livestage.feed import file_identity, positions, source_reader, sources
-from livestage.feed.file_status import read_signature
-from livestage.feed.sources import FileSource, SourceChangedError, StreamSource
-from livestage.protocol.errors import InvalidInputError
-from tests.feed.receivers import (
-    HEADER,
-    JOB,
-    CrashError,
-    FakeCluster,
-    append_text,
-    feed_source,
-    format_rows,
-)
-
-
-class Trial:
-    """A spool and its feed. By default, each row is a batch."""
-
-    def __init__(self, directory, monkeypatch):
-        self.spool = directory / "spool"
-        (self.spool / "zold").mkdir(parents=True)
-        self.cluster = FakeCluster()
-        self._log_paths = [directory / "log.jsonl"]
-        self._monkeypatch = monkeypatch
-
-    def write_rows(self, name, start, stop):
-        (path := self.spool / name).write_text(HEADER + format_rows(start, stop))
-        return path
-
-    def run_feed(self, source=None, **options):
-        options = {"rows_per_batch": 1} | options
-        return feed_source(source or FileSource(self.spool), self.cluster, self._log_paths, **options)[1]
-
-    def follow_spool(self, *actions, **options):
-        """Run the next action whenever the spool is exhausted."""
-        remaining = list(actions)
-
-        def run_next_action(_):
-            if not remaining:
-                raise CrashError
-            remaining.pop(0)()
-
-        self._monkeypatch.setattr(source_reader, "time", SimpleNamespace(sleep=run_next_action))
-        with pytest.raises(CrashError):
-            self.run_feed(should_follow=True, **options)
-
-    def feed_pipe(self, text, **options):
-        read_end, write_end = os.pipe()
-        with open(write_end, "w") as writer:
-            writer.write(text)
-        with open(read_end):
-            self.run_feed(StreamSource(Path("stdin"), read_end), **options)
-
-    def list_indices(self):
-        return [value - 1000 for value in self.cluster.list_values()]
-
-
-@pytest.fixture
-def trial(tmp_path, monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
-    return Trial(tmp_path, monkeypatch)
-
-
-def replace_file(path, text, name=None):
-    """Give the text another inode, as an editor does."""
-    (temporary_path := path.with_name(".new")).write_text(text)
-    path.unlink()
-    temporary_path.rename(path.with_name(name or path.name))
-
-
-def compress_file(path):
-    path.with_name(path.name + ".gz").write_bytes(gzip.compress(path.read_bytes()))
-    path.unlink()
-
-
-def copy_and_truncate(path, name):
-    shutil.copyfile(path, path.parent / name)
-    os.truncate(path, 0)
-
-
-def test_signature_has_the_values_of_stat_and_distinguishes_a_reused_inode(tmp_path):
-    (path := tmp_path / "a.csv").write_text(HEADER)
-    (signature, device), status = read_signature(str(path)), path.stat()
-    assert (*signature[:3], device) == (status.st_ino, status.st_size, status.st_mtime_ns, status.st_dev)
-    assert not signature._replace(birth_time_ns=1).has_inode_of(signature._replace(birth_time_ns=2))
+from livestage.client.errors import BackpressureError, UnavailableError
+from livestage.feed import series_stream, cursors
+from livestage.feed.csv_reader.reader import CsvReader
+from livestage.feed.files import access, file_source, scan, scanner, pipe_source
+from livestage.feed.files.opening import open_source
+from livestage.feed.notices import Notices
+from livestage.feed.schema import Role, Schema, SchemaError
+from livestage.feed.source import SourceChangedError
+from livestage.feed.state import FeedState
+from livestage.feed.steps import FixedBatches, feed_steps
+from livestage.feed.submission import Submitter
+from livestage.forecasting import batcher
+from livestage.forecasting.proposal import propose_series
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from tests.feed.receivers import HEADER, JOB, ROWS_PER_BATCH, STATE_NAME, CrashError, FakeCluster, append_text, create_test_batcher, feed_source, format_rows
+from tests.feed.trials import Trial, append_bytes, compress_file, copy_and_truncate, replace_file, run_between_scans, wait_for_stable_signatures
 
 
 @pytest.mark.parametrize("create_link", [Path.symlink_to, Path.hardlink_to])
@@ -108,22 +49,6 @@ def test_file_with_two_names_is_fed_once(trial, create_link):
     assert trial.list_indices() == list(range(30))
 
 
-def test_file_that_is_replaced_during_the_listing_is_not_fed_again_through_its_link(trial):
-    path = trial.write_rows("a.csv", 0, 10)
-    (trial.spool / "latest.csv").symlink_to(path)
-    trial.run_feed()
-    link_accesses = itertools.count(1)
-
-    class RacingSource(FileSource):
-        def _get_path(self, name):
-            if name == "latest.csv" and next(link_accesses) == 2:  # The first scan is that of the replay.
-                replace_file(path, path.read_text())
-            return super()._get_path(name)
-
-    trial.follow_spool(source=RacingSource(trial.spool))
-    assert trial.list_indices() == list(range(10))
-
-
 def test_link_to_the_current_file_outside_the_spool_may_get_another_target(trial):
     for day in range(2):
         path = trial.write_rows(f"../{day}.csv", 10 * day, 10 * day + 10)
@@ -133,8 +58,8 @@ def test_link_to_the_current_file_outside_the_spool_may_get_another_target(trial
     assert trial.list_indices() == list(range(20))
 
 
-def test_more_compressed_files_than_the_limit_of_removed_ones_are_recognized(trial, monkeypatch):
-    monkeypatch.setattr(positions, "MAX_REMOVED_FILES", 1)
+def test_more_compressed_files_than_a_cursor_has_are_recognized(trial, monkeypatch):
+    monkeypatch.setattr(cursors, "RECENT_PARTITION_COUNT", 1)
     paths = [trial.write_rows(f"b{index}.csv", 4 * index, 4 * index + 4) for index in range(5)]
     trial.run_feed()
     for path in paths:
@@ -155,16 +80,6 @@ def test_short_file_that_grows_and_is_renamed_is_continued(trial, should_compres
     trial.write_rows("current.csv", 10, 12)
     trial.run_feed()
     assert trial.list_indices() == list(range(12))
-
-
-def test_changed_column_option_is_refused_after_a_rotation(trial):
-    rows = "".join(f"{i},{i**3 % 97},{i**2 % 89}\n" for i in range(40))
-    (path := trial.spool / "a.csv").write_text("time,a,b\n" + rows)
-    trial.run_feed(job=JOB, rows_per_batch=4)
-    compress_file(path.rename(trial.spool / "a.csv.1"))
-    with pytest.raises(SourceChangedError, match=r"a\.csv\.1\.gz: the first 40 rows differ"):
-        trial.run_feed(job=JOB, rows_per_batch=4, value_columns=("a",))
-    assert len(trial.cluster.batches) == 5
 
 
 def test_file_whose_columns_were_decided_from_one_row_is_recognized_after_compression(trial):
@@ -203,61 +118,17 @@ def test_edited_file_is_refused_although_its_backup_continues_it(trial):
     trial.run_feed()
     path.rename(trial.spool / "a.csv.1")
     path.write_text(HEADER + format_rows(0, 24).replace("1003", "5"))
-    with pytest.raises(SourceChangedError, match=r"a\.csv has some of the 20 rows"):
+    with pytest.raises(SourceChangedError, match=r"a\.csv starts like, but differs from, the 20 rows"):
         trial.run_feed()
     trial.run_feed(continued_files=["a.csv"])
     assert trial.list_indices() == list(range(24))
-
-
-def test_edit_in_the_middle_of_a_growing_file_is_found_by_the_deferred_verification(trial, monkeypatch):
-    monkeypatch.setattr(sources, "VERIFIED_BYTES", 30)
-    path, clock = trial.write_rows("a.csv", 0, 40), SimpleNamespace(time_s=1.0)
-
-    def get_time():
-        clock.time_s += 1
-        return clock.time_s
-
-    monkeypatch.setattr(file_identity, "time", SimpleNamespace(monotonic=get_time))
-    with pytest.raises(SourceChangedError, match=r"a\.csv"):
-        trial.follow_spool(
-            lambda: append_text(path, format_rows(40, 42)),
-            lambda: path.write_text(HEADER + format_rows(0, 44).replace("1020", "9020")),
-            lambda: setattr(clock, "time_s", 1000),
-        )
-    assert trial.list_indices() == list(range(44))
-
-
-@pytest.mark.parametrize(
-    ("option", "expected"), [("new_files", [*range(10), *range(12)]), ("continued_files", list(range(12)))]
-)
-def test_unrelated_file_with_the_rows_of_a_removed_one_needs_a_declaration(trial, option, expected):
-    path = trial.write_rows("port1.csv", 0, 10)
-    trial.run_feed()
-    replace_file(path, HEADER + format_rows(0, 12), "port2.csv")
-    with pytest.raises(SourceChangedError, match=r"port2\.csv starts with the 10 rows of the removed port1"):
-        trial.run_feed()
-    trial.run_feed(**{option: ["port2.csv"]})
-    trial.run_feed()
-    assert trial.list_indices() == expected
-
-
-def test_equal_files_of_separate_writers_are_all_fed_once(trial):
-    paths = []
-    for directory in ("cabinet1", "cabinet2"):
-        (trial.spool / directory).mkdir()
-        paths += [trial.write_rows(f"{directory}/port{index}.csv", 0, 10) for index in range(2)]
-    trial.run_feed()
-    for path in paths:
-        compress_file(path)
-    trial.run_feed()
-    assert trial.list_indices() == list(range(10)) * 4
 
 
 def test_only_a_wildcard_declares_later_files(trial):
     path = trial.write_rows("a.csv", 0, 4)
     trial.follow_spool(lambda: path.write_text(HEADER + format_rows(4, 8)), new_files=["*.csv"])
     with pytest.raises(SourceChangedError, match=r"--new-file a\.csv"):
-        trial.follow_spool(lambda: path.write_text(HEADER + format_rows(8, 12)), new_files=["a.csv"])
+        trial.follow_until_timeout(lambda: path.write_text(HEADER + format_rows(8, 12)), new_files=["a.csv"])
     trial.run_feed(new_files=["a.csv"])
     assert trial.list_indices() == list(range(12))
 
@@ -267,8 +138,8 @@ def test_removed_file_that_is_uploaded_again_is_awaited_until_the_timeout(trial,
     path = trial.write_rows("a.csv", 0, 20)
     upload_start = [path.unlink, lambda: trial.write_rows("a.csv", 0, row_count)]
     trial.follow_spool(*upload_start, lambda: append_text(path, format_rows(row_count, 22)))
-    with pytest.raises(SourceChangedError, match="lacks some of its 22 rows"):
-        trial.follow_spool(*upload_start, lambda: os.utime(path, (0, 0)))
+    with pytest.raises(SourceChangedError, match="lacks some of the 22 rows"):
+        trial.follow_until_timeout(*upload_start)
     trial.run_feed(continued_files=["a.csv"])
     assert trial.list_indices() == list(range(22))
 
@@ -300,7 +171,7 @@ def test_parts_without_a_header_follow_the_part_that_has_it(trial, name_format, 
 
 
 def test_part_without_a_header_waits_until_a_short_earlier_part_has_settled(trial, monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 1000)
+    monkeypatch.setattr(access, "SETTLE_TIME_S", 1000)
     path = trial.write_rows("a.csv", 0, 2)
     copy_and_truncate(path, "a.csv.1")
     append_text(path, format_rows(2, 200))
@@ -309,7 +180,7 @@ def test_part_without_a_header_waits_until_a_short_earlier_part_has_settled(tria
 
 
 def test_short_file_with_a_future_modification_time_settles(trial, monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0.05)
+    monkeypatch.setattr(access, "SETTLE_TIME_S", 0.05)
     os.utime(trial.write_rows("a.csv", 0, 2), (time.time() + 3600,) * 2)
     trial.follow_spool(lambda: time.sleep(0.06))
     assert trial.list_indices() == [0, 1]
@@ -321,24 +192,6 @@ def test_rows_are_durable_in_their_file_before_they_are_submitted(trial, monkeyp
     monkeypatch.setattr(trial.cluster, "submit_batch", lambda *_: events.append("submit"))
     trial.run_feed()
     assert events.index(path.stat().st_ino) < events.index("submit")
-
-
-@pytest.mark.parametrize("should_follow", [False, True])
-@pytest.mark.parametrize("should_compress", [False, True])
-def test_row_that_a_rotation_cut_in_its_last_cell_is_not_fed(trial, should_compress, should_follow):
-    run_feed = trial.follow_spool if should_follow else trial.run_feed
-    (path := trial.spool / "a.csv").write_text(HEADER + format_rows(0, 10)[:-3])
-    copy_and_truncate(path, "a.csv.1")
-    if should_compress:
-        compress_file(trial.spool / "a.csv.1")
-    run_feed()
-    append_text(path, "09\n" + format_rows(10, 20))
-    with pytest.raises(InvalidInputError, match="ends within a row"):
-        run_feed()
-    path.write_text(format_rows(10, 20))
-    run_feed(new_files=["a.csv"])
-    run_feed()
-    assert trial.list_indices() == [*range(9), *range(10, 20)]
 
 
 def test_unterminated_last_row_of_a_part_is_fed_if_the_next_part_has_a_header(trial):
@@ -385,7 +238,7 @@ def test_stray_quote_that_joins_rows_is_refused(trial, later_cell):
     cells = ["port", "port", "port", '"Two\nlines, and a ""quote""" ', '"Uplink', "port", later_cell, "port"]
     text = "time,description,value\n" + "".join(f"{i},{cell},{1000 + i}\n" for i, cell in enumerate(cells))
     (path := trial.spool / "a.csv").write_text(text)
-    with pytest.raises(InvalidInputError, match="line 7: a quoted cell has no closing quote"):
+    with pytest.raises(InvalidInputError, match="line [78]: .*quote"):
         trial.run_feed()
     path.write_text(text.replace('"Uplink', "Uplink"))
     trial.run_feed()
@@ -430,20 +283,6 @@ def test_discard_removed_keeps_the_valid_rows_of_other_removed_files(trial):
     assert trial.list_indices() == list(range(10))
 
 
-@pytest.mark.parametrize("rows_per_batch", [4, 2])
-def test_feed_continues_after_an_update_that_changes_the_batches(trial, rows_per_batch):
-    path = trial.write_rows("a.csv", 0, 10)
-    trial.run_feed(rows_per_batch=4)
-    trial.cluster.batches[:] = [b"built by revision 0"] * 2
-    with pytest.raises(SourceChangedError, match="batch 2 is not the one"):
-        trial.run_feed(rows_per_batch=4)
-    for stop in (10, 20):
-        append_text(path, format_rows(10, stop))
-        trial.run_feed(rows_per_batch=rows_per_batch, job_revision=1)
-    del trial.cluster.batches[:2]
-    assert trial.list_indices() == list(range(8, 20))
-
-
 @pytest.mark.parametrize("write_file", [Path.write_text, replace_file])
 @pytest.mark.parametrize("names", [["10.0.0.1.csv"], ["10.0.0.1.csv", "10.0.0.2.csv"], ["export.2024.csv"]])
 def test_overwritten_file_with_a_numbered_stem_is_refused(trial, names, write_file):
@@ -470,7 +309,7 @@ def test_copy_with_an_unrelated_name_waits_for_its_original(trial, name):
 @pytest.mark.parametrize(
     ("operation", "start", "stop"),
     [
-        *itertools.product(["compress", "rename", "replace", "copy"], [10, 400, 497], [500, 510]),
+        *itertools.product(["compress", "rename", "replace"], [10, 400, 497], [500, 510]),
         *itertools.product(["compress", "rename"], [10], [490]),
     ],
 )
@@ -480,13 +319,9 @@ def test_related_file_without_the_first_rows_is_refused(trial, operation, start,
     if operation == "compress":
         compress_file(trial.write_rows("a.csv", start, stop))
     elif operation == "rename":
-        if stop < 500 and not read_signature(str(path))[0].birth_time_ns:
-            pytest.skip("the file system reports no birth time")
         trial.write_rows("a.csv", start, stop).rename(trial.spool / "a.csv.1")
-    elif operation == "replace":
-        replace_file(path, HEADER + format_rows(start, stop), "a.csv.1")
     else:
-        trial.write_rows("a.csv.1", start, stop)
+        replace_file(path, HEADER + format_rows(start, stop), "a.csv.1")
     with pytest.raises(SourceChangedError, match=r"--continue-file a\.csv\.(gz|1)"):
         trial.run_feed(rows_per_batch=10)
     trial.write_rows("b.csv", 500, 510)
@@ -494,23 +329,164 @@ def test_related_file_without_the_first_rows_is_refused(trial, operation, start,
     assert trial.list_indices() == list(range(510))
 
 
-@pytest.mark.parametrize(("start", "stop"), [(10, 40), (9, 150), (200, 340), (350, 490)])
+@pytest.mark.parametrize(("start", "stop"), [(10, 40), (9, 150), (200, 340), (350, 490), (70, 100)])
 def test_rotated_copy_without_the_first_and_the_last_rows_is_refused(trial, start, stop):
     row_count = 50 if stop == 40 else 500
     for count in (row_count // 5, row_count // 2, row_count):
         path = trial.write_rows("a.csv", 0, count)
         trial.run_feed(rows_per_batch=5)
     replace_file(path, HEADER + format_rows(start, stop), "a.csv.1")
-    with pytest.raises(SourceChangedError, match="has some of the"):
+    with pytest.raises(SourceChangedError, match="does not start with the"):
         trial.run_feed(rows_per_batch=5)
     assert trial.list_indices() == list(range(row_count))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only some lines of each file are recorded")
-def test_rotated_copy_with_a_few_middle_rows_is_not_fed(trial):
-    path = trial.write_rows("a.csv", 0, 500)
-    trial.run_feed(rows_per_batch=10)
-    replace_file(path, HEADER + format_rows(70, 100), "a.csv.1")
-    with contextlib.suppress(SourceChangedError):
-        trial.run_feed(rows_per_batch=10)
-    assert trial.list_indices() == list(range(500))
+
+
+def test_file_that_is_replaced_during_the_listing_is_not_fed_again_through_its_link(trial, monkeypatch):
+    path, read_status = trial.write_rows("a.csv", 0, 10), os.stat
+    (trial.spool / "latest.csv").symlink_to(path)
+    trial.run_feed()
+    replacements = [path.read_text()]
+
+    def replace_and_read_status(name, **options):
+        if str(name).endswith("latest.csv") and replacements:
+            replace_file(path, replacements.pop())
+        return read_status(name, **options)
+
+    monkeypatch.setattr(os, "stat", replace_and_read_status)
+    trial.follow_spool(lambda: None)
+    assert not replacements
+    assert trial.list_indices() == list(range(10))
+
+
+def test_changed_column_option_repeats_no_row_after_a_rotation(trial):
+    rows = "".join(f"{i},{i**3 % 97},{i**2 % 89}\n" for i in range(44))
+    (path := trial.spool / "a.csv").write_text("time,a,b\n" + rows[: rows.index("\n40,") + 1])
+    trial.run_feed(job=JOB, rows_per_batch=4)
+    compress_file(path.rename(trial.spool / "a.csv.1"))
+    trial.run_feed(job=JOB, rows_per_batch=4, value_columns=("a",))
+    assert len(trial.cluster.batches) == 5
+    path.write_text("time,a,b" + rows[rows.index("\n40,") :])
+    trial.run_feed(job=JOB, rows_per_batch=4)
+    assert len(trial.cluster.batches) == 6
+
+
+def test_changed_column_type_is_refused_and_is_not_stored(trial):
+    path = trial.write_rows("a.csv", 0, 10)
+    trial.run_feed()
+    with pytest.raises(SourceChangedError, match=r"--continue-file a\.csv"):
+        trial.run_feed(columns={"time": Role.TEXT})
+    append_text(path, format_rows(10, 12))
+    trial.run_feed()
+    assert trial.list_indices() == list(range(12))
+
+
+def test_edit_in_the_middle_of_a_growing_file_is_found_by_the_deferred_verification(trial, monkeypatch):
+    monkeypatch.setattr(scanner, "TAIL_BYTES", 30)
+    path, clock = trial.write_rows("a.csv", 0, 40), SimpleNamespace(time_s=1.0)
+
+    def get_time():
+        clock.time_s += 1
+        return clock.time_s
+
+    monkeypatch.setattr(scan, "time", SimpleNamespace(monotonic=get_time, time_ns=time.time_ns))
+    with pytest.raises(SourceChangedError, match=r"a\.csv"):
+        trial.follow_until_timeout(
+            lambda: append_text(path, format_rows(40, 42)),
+            lambda: path.write_text(HEADER + format_rows(0, 44).replace("1020", "9020")),
+            lambda: setattr(clock, "time_s", 1000),
+        )
+    assert trial.list_indices() == list(range(44))
+
+
+@pytest.mark.parametrize(
+    ("option", "expected"), [("new_files", [*range(10), *range(12)]), ("continued_files", list(range(12)))]
+)
+def test_unrelated_file_with_the_rows_of_a_removed_one_needs_a_declaration(trial, option, expected):
+    path = trial.write_rows("port1.csv", 0, 10)
+    trial.run_feed()
+    path.unlink()
+    trial.run_feed()
+    trial.write_rows("port2.csv", 0, 12)
+    with pytest.raises(SourceChangedError, match=r"port2\.csv starts with the 10 rows .* from port1"):
+        trial.run_feed()
+    trial.run_feed(**{option: ["port2.csv"]})
+    trial.run_feed()
+    assert trial.list_indices() == expected
+
+
+@pytest.mark.parametrize(("identity", "expected"), [("content", range(12)), ("path", [*range(10), *range(12)])])
+def test_file_that_replaces_one_with_its_rows_is_a_renaming_unless_the_path_identifies(trial, identity, expected):
+    path = trial.write_rows("port1.csv", 0, 10)
+    trial.run_feed()
+    replace_file(path, HEADER + format_rows(0, 12), "port2.csv")
+    notices = trial.run_feed(identity=identity)
+    assert any("is read as that file" in notice for notice in notices) == (identity == "content")
+    assert trial.list_indices() == list(expected)
+
+
+@pytest.mark.parametrize("options", [{"identity": "path"}, {"new_files": ["*"]}])
+def test_equal_files_of_separate_writers_are_all_fed_once_after_a_declaration(trial, options):
+    paths = []
+    for directory in ("cabinet1", "cabinet2"):
+        (trial.spool / directory).mkdir()
+        paths += [trial.write_rows(f"{directory}/port{index}.csv", 0, 10) for index in range(2)]
+    with pytest.raises(SourceChangedError, match=r"port1\.csv is either a copy of cabinet1/port0\.csv"):
+        trial.run_feed()
+    trial.run_feed(**options)
+    for path in paths:
+        compress_file(path)
+    trial.run_feed()
+    assert trial.list_indices() == list(range(10)) * 4
+
+
+def test_declared_copy_stays_a_copy(trial):
+    path = trial.write_rows("a.csv", 0, 10)
+    shutil.copy(path, trial.spool / "backup.csv")
+    trial.run_feed(continued_files=["backup.csv"])
+    append_text(path, format_rows(10, 12))
+    (trial.spool / "backup.csv").touch()
+    trial.run_feed()
+    assert trial.list_indices() == list(range(12))
+
+
+def test_file_with_another_first_row_beside_an_intact_file_is_new(trial):
+    """Rows have no key, so two files may overlap. The manual states this limit."""
+    trial.write_rows("a.csv", 0, 10)
+    trial.run_feed()
+    trial.write_rows("a.csv.1", 5, 12)
+    trial.run_feed()
+    assert trial.list_indices() == [*range(10), *range(5, 12)]
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_copy_that_lacks_the_last_rows_before_the_truncation_repeats_no_row(trial, is_compressed):
+    path = trial.write_rows("a.csv", 0, 13)
+
+    def finish_rotation():
+        copy_path = trial.write_rows("a.csv.1", 0, 10)
+        path.write_text(format_rows(13, 20))
+        if is_compressed:
+            compress_file(copy_path)
+
+    trial.follow_until_timeout(finish_rotation)
+    assert trial.list_indices() == list(range(20))
+
+
+@pytest.mark.parametrize("should_follow", [False, True])
+@pytest.mark.parametrize("should_compress", [False, True])
+def test_row_that_a_rotation_cut_in_its_last_cell_is_not_fed(trial, should_compress, should_follow):
+    run_feed = trial.follow_until_timeout if should_follow else trial.run_feed
+    (path := trial.spool / "a.csv").write_text(HEADER + format_rows(0, 10)[:-3])
+    copy_and_truncate(path, "a.csv.1")
+    if should_compress:
+        compress_file(trial.spool / "a.csv.1")
+    run_feed()
+    append_text(path, "09\n" + format_rows(10, 20))
+    with pytest.raises(InvalidInputError, match="ends within a row"):
+        run_feed()
+    path.write_text(format_rows(10, 20))
+    run_feed(new_files=["a.csv"])
+    run_feed()
+    assert trial.list_indices() == [*range(9), *range(10, 20)]

@@ -1,21 +1,42 @@
 """A rotated part belongs to its own writer, also in a mirror, where each file has a new inode."""
 
+import bz2
+import contextlib
 import gzip
+import itertools
+import lzma
 import os
+import random
+import re
+import shutil
+import sqlite3
+import sys
+import threading
+import time
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
-from livestage.feed import source_reader, sources
-from livestage.feed.sources import SourceChangedError
-from livestage.protocol.errors import InvalidInputError
-from tests.feed.receivers import HEADER, append_text, format_rows
-from tests.feed.test_file_identity import Trial, compress_file, copy_and_truncate, replace_file
-
-
-@pytest.fixture
-def trial(tmp_path, monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
-    return Trial(tmp_path, monkeypatch)
+from livestage.client.errors import BackpressureError, UnavailableError
+from livestage.feed import series_stream, cursors
+from livestage.feed.csv_reader.reader import CsvReader
+from livestage.feed.files import access, file_source, scan, scanner, pipe_source
+from livestage.feed.files.opening import open_source
+from livestage.feed.notices import Notices
+from livestage.feed.schema import Schema, SchemaError
+from livestage.feed.source import SourceChangedError
+from livestage.feed.state import FeedState
+from livestage.feed.steps import FixedBatches, feed_steps
+from livestage.feed.submission import Submitter
+from livestage.forecasting import batcher
+from livestage.forecasting.proposal import propose_series
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from tests.feed.receivers import HEADER, JOB, ROWS_PER_BATCH, STATE_NAME, CrashError, FakeCluster, append_text, create_test_batcher, feed_source, format_rows
+from tests.feed.trials import Trial, append_bytes, compress_file, copy_and_truncate, replace_file, run_between_scans, wait_for_stable_signatures
 
 
 def format_exchanged_rows(start, stop):
@@ -102,13 +123,14 @@ def test_short_stale_file_of_a_mirror_is_not_fed_after_its_rotated_part_is_delet
     assert trial.list_indices() == list(range(10))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like the equal file of VLAN 2")
-def test_second_part_beside_its_stale_original_is_not_fed(trial):
+def test_second_part_beside_its_stale_original_needs_a_declaration(trial):
     trial.write_rows("eth0.csv", 0, 10)
     trial.run_feed()
     trial.write_rows("eth0.2.csv", 0, 10)
     trial.write_rows("eth0.1.csv", 10, 20)
-    trial.run_feed()
+    with pytest.raises(SourceChangedError, match=r"eth0\.2\.csv is either a copy of eth0\.csv"):
+        trial.run_feed()
+    trial.run_feed(continued_files=["eth0.2.csv"])
     assert trial.list_indices() == list(range(20))
 
 
@@ -141,11 +163,10 @@ def test_followed_directory_may_get_the_next_file_before_the_rotated_one(trial, 
     assert trial.list_indices() == list(range(20))
 
 
-def test_replaced_file_stops_a_following_feed_if_no_rotated_copy_appears(trial, monkeypatch):
-    monkeypatch.setattr(source_reader, "INCOMPLETE_COPY_TIMEOUT_S", 1.0)
+def test_replaced_file_stops_a_following_feed_if_no_rotated_copy_appears(trial):
     path = trial.write_rows("a.csv", 0, 10)
     with pytest.raises(SourceChangedError, match=r"--new-file a\.csv"):
-        trial.follow_spool(*[lambda: replace_file(path, HEADER + format_rows(12, 20))] * 10)
+        trial.follow_until_timeout(lambda: replace_file(path, HEADER + format_rows(12, 20)))
     assert trial.list_indices() == list(range(10))
 
 
@@ -154,13 +175,14 @@ def test_file_takes_no_header_from_a_part_that_is_nearer_to_another_writer(trial
     texts = {
         near_name: HEADER + format_rows(0, 10),
         "old/a.csv.1": HEADER + format_rows(10, 20),
+        "other.csv": "value,time\n" + format_exchanged_rows(30, 40),
         far_name: format_exchanged_rows(20, 30),
     }
     for name, text in texts.items():
         (path := trial.spool / name).parent.mkdir(parents=True, exist_ok=True)
         path.write_text(text)
-    with pytest.raises(InvalidInputError, match="Add a header"):
+    with pytest.raises(InvalidInputError, match="Add its header"):
         trial.run_feed()
     path.write_text("value,time\n" + text)
     trial.run_feed()
-    assert sorted(trial.list_indices()) == list(range(30))
+    assert sorted(trial.list_indices()) == list(range(40))

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from livestage.feed.files.access import FileChangedError, ListedFile, list_files
 from livestage.feed.files.csv_input import CsvInput, ReadOptions
-from livestage.feed.files.identity import FileIndex
+from livestage.feed.files.identity import CopyInDoubtError, Declarations, FileIndex
 from livestage.feed.files.scan import Scan, ScanHistory, list_samples
 from livestage.feed.notices import Notices
 from livestage.feed.schema import Schema
@@ -76,7 +76,10 @@ class FileSource(CsvInput):
         self._doubt_times = {name: self._doubt_times.get(name, now) for name in names}
         for name, error in errors.items():
             if now - self._doubt_times.get(name, math.inf) >= DOUBT_TIMEOUT_S:
-                raise error
+                new_files, continued_files = declarations = self._history.declarations
+                if not (isinstance(error, CopyInDoubtError) and declarations.is_new(name)):
+                    raise error
+                self._history.declarations = Declarations((*new_files, name), continued_files)
             if not isinstance(error, FileChangedError):
                 limit = f" up to {DOUBT_TIMEOUT_S:.0f} s" * (name in self._doubt_times)
                 self.notices.report_once(f"waiting{limit} for {name}: {error}", (name, type(error).__name__))

@@ -1,12 +1,12 @@
 """Decides from its rows which partition a file continues. It does no I/O.
 
 A partition is named after the digest of its first row, and a file continues it if it starts with all the rows
-that were read from it. Two things are too weak to identify a file, because independent files share them: a
-first row alone, and rows that are all equal. So files differ if their *heads* differ, which end with the
-first row that is unlike the first. Without a head, the file's name must also be that of the earlier one,
-apart from rotation and compression, or the earlier file must have just disappeared.
+that were read from it. Independent files can share a first row, so files differ if their *heads* differ,
+which end with the first row that is unlike the first. Rows that are all equal have no head, and identify no
+file without its name.
 
-Each other case has two readings, and is refused until the user declares one.
+Equal rows can also be the data of two writers. They are one file if rotation, compression or a renaming
+explains that. Each other case has two readings, and is refused until the user declares one.
 """
 
 import fnmatch
@@ -24,6 +24,10 @@ from livestage.feed.files.names import Rotations, remove_compression_suffix
 from livestage.feed.source import Position, SourceChangedError
 
 _KEY_LENGTH = 16
+
+
+class CopyInDoubtError(SourceChangedError):
+    """The removal of the original would end the doubt."""
 
 
 class Declarations(NamedTuple):
@@ -47,12 +51,13 @@ class FileRecord(Struct, frozen=True, array_like=True):
     """What a name had when it was last read."""
 
     partition: str
-    signature: Signature | None = None
+    modification_time_ns: int
+    header: tuple[str, ...] | None
+    is_link: bool
+    end: Position | None = None
     """Set if the file was read to its end."""
-    row_count: int = 0
-    digest: int = 0
-    header: tuple[str, ...] | None = None
-    is_link: bool = False
+    signature: Signature | None = None
+    """Set if the file need not be read again while it has it."""
 
 
 @dataclass
@@ -72,13 +77,23 @@ class Probe(NamedTuple):
     digests: Mapping[int, int | None]
     """At the offsets that were asked for. `None` if the file is shorter."""
     end: Position | None
-    """`None` if the file has rows after all those offsets."""
+    """`None` if the file has rows after its head and all those offsets."""
+    modification_time_ns: int
 
 
 class Decision(NamedTuple):
     partition: str
     skipped_count: int = 0
     """The partition is new, and starts after this many rows."""
+
+
+class IdentityRules(NamedTuple):
+    is_strict: bool
+    """False for rows that may be read twice. A file in doubt is then new."""
+    is_name_required: bool
+    """`identity = "path"`."""
+    can_wait: bool
+    """A copy is not declared new by a wildcard yet, since a rotation may be about to remove its original."""
 
 
 def get_key(first_digest: int) -> str:
@@ -91,7 +106,7 @@ def create_partition(key: str, *used: Collection[str]) -> str:
 
 
 class Identifier:
-    """Serves one scan. `is_strict` is false for rows that may be read twice: a file in doubt is then new."""
+    """Serves one scan. A *holder* of a partition is a listed file that has its rows."""
 
     def __init__(
         self,
@@ -99,37 +114,32 @@ class Identifier:
         positions: Mapping[str, Position],
         names: Collection[str],
         declarations: Declarations,
-        is_strict: bool,
-        is_name_required: bool,
+        rules: IdentityRules,
         report: Callable[[str], None],
     ) -> None:
-        self._index = index
+        self._heads = index.heads
         self._positions = positions
         self._declarations = declarations
-        self._is_strict = is_strict
-        self._is_name_required = is_name_required
+        self._rules = rules
         self._report = report
-        self._earlier = {name: record.partition for name, record in index.records.items()}
-        """The partition of each name before this scan."""
-        self._partitions: dict[str, list[str]] = {}
+        self._records = dict(index.records)
+        """As they were before this scan."""
+        self._partitions: dict[str, dict[str, None]] = {}
         """By key."""
+        self._unseen_partitions = positions.keys() - self._heads.keys()
+        """The index was lost, or is older than these."""
         for partition, position in positions.items():
-            self._partitions.setdefault(partition[:_KEY_LENGTH], []).append(partition)
-            if partition not in index.heads:  # The index was lost, or is older than the position.
-                self._earlier[position.name] = partition
+            self._partitions.setdefault(partition[:_KEY_LENGTH], {})[partition] = None
+            if partition in self._unseen_partitions:
+                self._records[position.name] = FileRecord(partition, 0, None, False)
         self._earlier_names: dict[str, list[str]] = {}
-        for name, partition in self._earlier.items():
-            self._earlier_names.setdefault(partition, []).append(name)
-        self.rotations = Rotations(
-            [*names, *self._earlier],
-        )
+        for name, record in self._records.items():
+            self._earlier_names.setdefault(record.partition, []).append(name)
+        self.rotations = Rotations([*names, *self._records])
         self._holders: dict[str, list[str]] = {}
-        """The listed files that have each partition's rows."""
-        self._kept: set[str] = set()
-        """The partitions that a file has under its earlier name."""
 
     def list_offsets(self, key: str) -> set[int]:
-        return {self._positions[partition].offset for partition in self._partitions.get(key, ())}
+        return {self._positions[item].offset for item in self._partitions.get(key, ()) if item in self._positions}
 
     def has_holder(self, partition: str) -> bool:
         return partition in self._holders
@@ -137,98 +147,113 @@ class Identifier:
     def add_holder(self, name: str, partition: str, head: Position | None = None) -> None:
         if name not in self._holders.setdefault(partition, []):
             self._holders[partition].append(name)
-        if self._earlier.get(name) == partition:
-            self._kept.add(partition)
-        if partition not in self._partitions.setdefault(partition[:_KEY_LENGTH], []):
-            self._partitions[partition[:_KEY_LENGTH]].append(partition)
-        if head is not None and (head.digest or self._index.heads.get(partition) is None):
-            self._index.heads[partition] = head.digest
+        self._partitions.setdefault(partition[:_KEY_LENGTH], {})[partition] = None
+        if head is not None and (head.digest or self._heads.get(partition) is None):
+            self._heads[partition] = head.digest
 
     def add_holders(self, probes: Mapping[str, Probe]) -> None:
         """Register the files that continue a partition, first those that have kept their name."""
-        for should_keep_name in (True, False):
+        for is_name_kept in (True, False):
             for name, probe in probes.items():
                 partition = self.find_match(name, probe)
-                if partition is not None and (self._earlier.get(name) == partition or not should_keep_name):
-                    self.add_holder(name, partition, probe.head if should_keep_name else None)
+                if partition is not None and self._had_partition(name, partition) == is_name_kept:
+                    self.add_holder(name, partition, probe.head if is_name_kept else None)
 
     def find_match(self, name: str, probe: Probe) -> str | None:
-        """Of several, prefer a partition that no other file has, and then the longest."""
+        """Of several, prefer a partition that no other file has, then the longest, then the name's."""
         return max(
             (item for item in self._list_candidates(name, probe) if self._has_rows(probe, item)),
             key=lambda item: (
-                name in self._holders.get(item, [name]),
+                self._holders.get(item, [name])[0] == name,
                 self._positions[item].offset,
-                self._earlier.get(name) == item,
+                self._had_partition(name, item),
+                self._is_related(name, item),
             ),
             default=None,
         )
 
     def find_edited_partition(self, name: str, probe: Probe) -> str | None:
         """Return the name's earlier partition if the file starts like it, but no file has all its rows."""
-        partition = self._earlier.get(name)
-        is_edited = partition in self._list_candidates(name, probe) and partition not in self._holders
-        return partition if is_edited else None
+        candidates = (item for item in self._list_candidates(name, probe) if item not in self._holders)
+        return next((item for item in candidates if self._had_partition(name, item)), None)
 
     def identify_file(self, name: str, probe: Probe, is_start_of: Callable[[str], bool]) -> Decision:
         """`is_start_of` tells whether another file starts with all rows of this one."""
         if (match := self.find_match(name, probe)) is not None:
-            return self._identify_match(name, probe, match)
+            if (holder := self._holders.get(match, [name])[0]) != name:
+                return self._identify_copy(name, probe, match, holder)
+            return self._identify_successor(name, probe, match)
         candidates = self._list_candidates(name, probe)
-        for partition in candidates if name not in self._declarations.new_files else ():
-            others = [other for other in self._holders.get(partition, ()) if other != name]
-            if self._is_shorter(probe, partition) and any(map(is_start_of, others)):
-                self._report_copy(name, others[0])
+        for partition in (item for item in candidates if self._is_shorter(probe, item)):
+            others = (other for other in self._holders.get(partition, ()) if other != name)
+            if (original_name := next(filter(is_start_of, others), None)) is not None:
+                return self._identify_copy(name, probe, partition, original_name)
+            if self._is_early_copy(name, probe, partition):
                 return Decision(partition)
         if candidates:
-            partition = self._earlier[name] if self._earlier.get(name) in candidates else candidates[-1]
-            count, _, other_name = self._positions[partition]
-            change = (
-                "lacks some of" if self._is_shorter(probe, partition) else "starts like, but differs from,"
-            )
-            change = f"{name} {change} the {count} rows that were read from {other_name}"
-            return self._resolve_doubt(name, probe, partition, change)
-        if (earlier_name := self._find_replaced_name(name)) is not None:
-            count = self._positions[partition := self._earlier[earlier_name]].offset
-            change = f"{name} does not start with the {count} rows that were read from {earlier_name}"
-            return self._resolve_doubt(name, probe, partition, f"{change}, and no other file does")
-        if self._is_strict and not self._is_name_required:
-            for partition in self._partitions.get(probe.key, [])[-1:]:
-                if partition in self._positions and self._has_rows(probe, partition):
-                    other_name = self._positions[partition].name
-                    self._report(f"{name} starts with the equal rows of {other_name}, and is read as new")
+            partition = max(reversed(candidates), key=lambda item: self._had_partition(name, item))
+            change = "lacks some of" if self._is_shorter(probe, partition) else "starts like, but differs from,"
+            return self._resolve_doubt(name, probe, partition, f"{name} {change} {self._describe_rows(partition)}")
+        if (replaced := self._find_replaced_partition(name)) is not None:
+            change = f"{name} does not start with {self._describe_rows(replaced)}, and no other file does"
+            return self._resolve_doubt(name, probe, replaced, change)
         return self._create_decision(probe)
 
-    def _identify_match(self, name: str, probe: Probe, partition: str) -> Decision:
-        holders = self._holders.get(partition, [name])
-        if name == holders[0]:
-            earlier_name = self._positions[partition].name
-            if not self._is_related(name, partition) and basename(name) != basename(earlier_name):
-                self._report(f"{name} starts with the rows of {earlier_name}, and is read as that file")
-            return Decision(partition)
-        if name in self._declarations.new_files:
-            return self._create_decision(probe)
-        is_copy = remove_compression_suffix(name) == remove_compression_suffix(holders[0])
-        if self._is_strict and not (
-            is_copy or self._has_head(partition) or self._earlier.get(name) == partition
-        ):
-            change = f"{name} and {holders[0]} start with equal rows, and may be copies or different parts"
+    def _identify_successor(self, name: str, probe: Probe, partition: str) -> Decision:
+        """The file is the only one with the partition's rows."""
+        is_related = self._is_related(name, partition)
+        was_listed = partition in self._earlier_names or partition in self._unseen_partitions
+        if self._rules.is_strict and not (was_listed or (is_related and self._heads.get(partition) != 0)):
+            change = f"{name} starts with {self._describe_rows(partition)}, which was removed"
             return self._resolve_doubt(name, probe, partition, change, Decision(partition))
-        self._report_copy(name, holders[0])
+        if not is_related:
+            self._report(f"{name} starts with {self._describe_rows(partition)}, and is read as that file")
         return Decision(partition)
 
+    def _identify_copy(self, name: str, probe: Probe, partition: str, original_name: str) -> Decision:
+        """Another file has the partition's rows too."""
+        if name in self._declarations.new_files:
+            return self._create_decision(probe)
+        is_same_name = remove_compression_suffix(name) == remove_compression_suffix(original_name)
+        if is_same_name or not self._rules.is_strict:
+            return Decision(partition)
+        is_part = self.rotations.is_same_writer(name, original_name)
+        if is_part and not self.rotations.is_rotated(name) and self._is_shorter(probe, partition):
+            self._report(f"{name} has only the first rows of {original_name}, and waits for a different row")
+            return Decision(partition)
+        if probe.head.offset and self._heads.get(partition) != 0 and is_part:
+            return Decision(partition)
+        if self._had_partition(name, partition) and self._had_partition(original_name, partition):
+            return Decision(partition)
+        change = f"{name} is either a copy of {original_name}, or other data with equal rows"
+        return self._resolve_doubt(name, probe, partition, change, Decision(partition), is_copy=True)
+
+    def _is_early_copy(self, name: str, probe: Probe, partition: str) -> bool:
+        """`copytruncate` leaves a copy without the rows that were read just before the truncation."""
+        has_head = bool(probe.head.offset) or (probe.end is not None and probe.end.offset <= 1)
+        is_part = self.rotations.is_rotated(name) and self._is_related(name, partition)
+        is_recent = partition in self._earlier_names or partition in self._unseen_partitions
+        return has_head and is_part and is_recent and self._holders.get(partition, [name]) == [name]
+
     def _resolve_doubt(
-        self, name: str, probe: Probe, partition: str, change: str, continued: Decision | None = None
+        self,
+        name: str,
+        probe: Probe,
+        partition: str,
+        change: str,
+        continued: Decision | None = None,
+        is_copy: bool = False,
     ) -> Decision:
         count = self._positions[partition].offset
         if self._declarations.is_continued(name):
             return continued or self._create_decision(probe)._replace(skipped_count=count)
-        if self._declarations.is_new(name) or not self._is_strict:
+        should_wait = is_copy and self._rules.can_wait
+        if (self._declarations.is_new(name) and not should_wait) or not self._rules.is_strict:
             return self._create_decision(probe)
         pattern = glob.escape(name)
-        raise SourceChangedError(
+        raise (CopyInDoubtError if is_copy else SourceChangedError)(
             change,
-            f"Restore the file, or pass --continue-file {pattern} to skip its first {count} rows, or "
+            f"Restore or remove the file, or pass --continue-file {pattern} to skip its first {count} rows, or "
             f"--new-file {pattern} to feed all its rows",
         )
 
@@ -237,68 +262,67 @@ class Identifier:
 
     def _list_candidates(self, name: str, probe: Probe) -> list[str]:
         """Return the partitions with the file's first row that neither the head nor the name excludes."""
-        return [
-            partition
-            for partition in self._partitions.get(probe.key, ())
-            if partition in self._positions
-            and self._fits_head(probe, partition)
-            and self._fits_name(name, partition)
-        ]
+        partitions = (item for item in self._partitions.get(probe.key, ()) if item in self._positions)
+        return [item for item in partitions if self._fits_head(probe, item) and self._fits_name(name, probe, item)]
 
     def _fits_head(self, probe: Probe, partition: str) -> bool:
-        head = self._index.heads.get(partition)
+        head = self._heads.get(partition)
         if not probe.head.offset or head in (None, probe.head.digest):
             return True
         # The rows of a partition without a head may be the start of the file's head.
         is_decided = not head or self._positions[partition].offset >= probe.head.offset
         return is_decided and self._has_rows(probe, partition)
 
-    def _fits_name(self, name: str, partition: str) -> bool:
-        earlier_name, earlier_names = self._positions[partition].name, self._earlier_names.get(partition, [])
-        if self._is_name_required:
-            own_name = earlier_names[0] if len(earlier_names) == 1 else earlier_name
+    def _fits_name(self, name: str, probe: Probe, partition: str) -> bool:
+        offset, _, last_name = self._positions[partition]
+        earlier_names, holders = self._earlier_names.get(partition, []), self._holders.get(partition, [name])
+        if self._rules.is_name_required:
+            own_name = earlier_names[0] if len(earlier_names) == 1 else last_name
             return remove_compression_suffix(name) == remove_compression_suffix(own_name)
-        if self._is_strict:
-            has_disappeared = bool(earlier_names) and partition not in self._kept
-            return self._has_head(partition) or has_disappeared or self._is_related(name, partition)
-        # A file's stem can be the id of its series, so equal files with other stems are other data.
-        if self.rotations.get_stem(name) == self.rotations.get_stem(earlier_name):
+        if not self._rules.is_strict:
+            # A file's stem can be the id of its series, so equal files with other stems are other data.
+            is_same_stem = self.rotations.get_stem(name) == self.rotations.get_stem(last_name)
+            return is_same_stem or (holders[0] == name and self._is_related(name, partition))
+        if self._heads.get(partition) != 0 or self._is_related(name, partition):
             return True
-        return self._is_related(name, partition) and name in self._holders.get(partition, [name])
-
-    def _is_shorter(self, probe: Probe, partition: str) -> bool:
-        return probe.end is not None and probe.end.offset < self._positions[partition].offset
+        # A renaming keeps the time of a file that has not grown.
+        times = [self._records[earlier_name].modification_time_ns for earlier_name in earlier_names]
+        has_grown = probe.end is None or probe.end.offset > offset
+        return bool(times) and holders[0] == name and (has_grown or probe.modification_time_ns in times)
 
     def _has_rows(self, probe: Probe, partition: str) -> bool:
         position = self._positions[partition]
         return probe.digests.get(position.offset) == position.digest
 
-    def _has_head(self, partition: str) -> bool:
-        return self._index.heads.get(partition) != 0
+    def _is_shorter(self, probe: Probe, partition: str) -> bool:
+        return probe.end is not None and probe.end.offset < self._positions[partition].offset
+
+    def _had_partition(self, name: str, partition: str) -> bool:
+        return name in self._earlier_names.get(partition, ())
 
     def _is_related(self, name: str, partition: str) -> bool:
-        names = {self._positions[partition].name, *self._earlier_names.get(partition, ())}
-        return self.rotations.get_current_name(name) in map(self.rotations.get_current_name, names)
+        """Whether rotation, compression or a move to another directory explains `name`."""
+        current_name = self.rotations.get_current_name(name)
+        for other in (self._positions[partition].name, *self._earlier_names.get(partition, ())):
+            other_name = self.rotations.get_current_name(other)
+            is_moved = self._rules.is_strict and self._heads.get(partition) != 0
+            if current_name == other_name or (is_moved and basename(current_name) == basename(other_name)):
+                return True
+        return False
 
-    def _find_replaced_name(self, name: str) -> str | None:
-        """Return the earlier name, if any, whose rows no file has, and which may have become `name`."""
+    def _find_replaced_partition(self, name: str) -> str | None:
+        """Return one whose rows no file has, if its file may have become `name`."""
         current_name = self.rotations.get_current_name(name)
         for earlier_name in (name, remove_compression_suffix(name), f"{name}.gz", current_name):
-            partition, record = self._earlier.get(earlier_name), self._index.records.get(earlier_name)
-            if (
-                partition in self._positions
-                and partition not in self._holders
-                and not (record and record.is_link)
-            ):
-                return earlier_name
+            record = self._records.get(earlier_name)
+            is_missing = record and record.partition in self._positions and record.partition not in self._holders
+            if record and is_missing and not record.is_link:
+                return record.partition
         return None
 
-    def _report_copy(self, name: str, original_name: str) -> None:
-        if self._is_strict and remove_compression_suffix(name) != remove_compression_suffix(original_name):
-            self._report(
-                f"{name} is read as a copy of {original_name}, so the rows that they share are fed once. If "
-                f'they are different data, pass --new-file {glob.escape(name)}, or set `identity = "path"`'
-            )
+    def _describe_rows(self, partition: str) -> str:
+        row_count, _, name = self._positions[partition]
+        return f"the {row_count} rows that were read from {name}"
 
 
 def _has_match(name: str, patterns: Collection[str]) -> bool:

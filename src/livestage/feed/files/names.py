@@ -50,6 +50,7 @@ class Rotations:
             directory, base = posixpath.split(remove_rotation_suffix(name))
             if name == remove_rotation_suffix(name):
                 self._directories.setdefault(base, []).append(directory)
+                self._rotated_bases.update({_STEM_SUFFIX.sub("", base)} - {base})
             else:
                 self._rotated_bases.add(base)
         self.get_current_name = functools.cache(self._find_current_name)
@@ -71,6 +72,12 @@ class Rotations:
         directory, base = posixpath.split(current_name)
         is_below = own_name.startswith(posixpath.join(directory, "")) and posixpath.basename(own_name) == base
         return get_stem(current_name if is_below else name)
+
+    def is_same_writer(self, name: str, other_name: str) -> bool:
+        """Whether only a rotation explains both names. `eth0.1.csv` can also be a VLAN of `eth0.csv`."""
+        is_same_directory = posixpath.dirname(name) == posixpath.dirname(other_name)
+        is_part = self.is_rotated(name) != self.is_rotated(other_name)
+        return self.get_stem(name) == self.get_stem(other_name) and (is_same_directory or is_part)
 
     def is_rotated(self, name: str) -> bool:
         return self.get_current_name(name) != remove_compression_suffix(name)

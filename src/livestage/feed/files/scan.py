@@ -17,6 +17,7 @@ from livestage.feed.files.identity import (
     FileIndex,
     FileRecord,
     Identifier,
+    IdentityRules,
     Probe,
     get_key,
 )
@@ -26,6 +27,7 @@ from livestage.feed.files.names import (
     remove_compression_suffix,
 )
 from livestage.feed.files.scanner import FileScanner, skip_rows
+from livestage.feed.files.names import remove_rotation_suffix
 from livestage.feed.proposer.proposal import SampleFile
 from livestage.feed.schema import SchemaError, UnknownHeaderError
 from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
@@ -94,8 +96,7 @@ class Scan:
             positions,
             files,
             history.declarations,
-            source.options.is_strict(),
-            source.schema.identity == "path",
+            IdentityRules(source.options.is_strict(), source.schema.identity == "path", source.options.should_follow),
             source.notices.report_once,
         )
         self._rotations = self._identifier.rotations
@@ -111,7 +112,8 @@ class Scan:
         for current_name, names in self._groups.items():
             header = record.header if (record := self._records.get(current_name)) else None
             for name in names:
-                self._default_headers[name] = header
+                own = self._records.get(name) if remove_rotation_suffix(name) == name != current_name else None
+                self._default_headers[name] = own.header if own else header
                 self._inspect_file(name)
                 header = self._headers.get(name) or header
         self._identifier.add_holders(self._probes)
@@ -144,9 +146,9 @@ class Scan:
         file, record = self.files[name], self._records.get(name)
         self._headers[name] = record.header if record else None
         is_declared = name in self._history.declarations.new_files
-        if record and record.signature == file.signature and not is_declared:
+        if record and record.end and record.signature == file.signature and not is_declared:
             offset, digest, _ = self._positions.get(record.partition, Position())
-            if record.row_count < offset or (record.row_count, record.digest) == (offset, digest):
+            if record.end.offset < offset or record.end[:2] == (offset, digest):
                 self._identifier.add_holder(name, record.partition)
                 self._unchanged_names.add(name)
                 return
@@ -218,7 +220,7 @@ class Scan:
             self._empty_names.add(name)
             self._source.notices.report_names("found no data rows in", [name] * bool(file.signature.size))
             return None
-        return Probe(get_key(scanner.first_digest), head, digests, end)
+        return Probe(get_key(scanner.first_digest), head, digests, end, file.modification_time_ns)
 
     def _add_header(self, name: str, error: UnknownHeaderError) -> None:
         source, schema, should_follow = self._source, self._source.schema, self._source.options.should_follow
@@ -237,7 +239,7 @@ class Scan:
             if decision.skipped_count:
                 yield self._create_start_chunk(name, decision)
         scanner, start = item.scanner, self._positions.get(item.partition, Position())
-        record = FileRecord(item.partition, header=self._headers[name], is_link=file.is_link)
+        record = FileRecord(item.partition, file.modification_time_ns, self._headers[name], file.is_link)
         self._records[name], error = record, FileChangedError(f"{name} was rewritten while it was read")
         for chunk in skip_rows(self._iterate_chunks(name, item, start), start, error):
             if not item.partition.startswith(get_key(scanner.first_digest or 0)):
@@ -248,12 +250,9 @@ class Scan:
         is_stable = item.is_verified and file.signature.change_time_ns < self._stable_time_ns
         item.signature = file.signature if is_stable else None
         if scanner.has_partial_line():
-            self._source.notices.report_names("waiting for the rest of", [name] * is_stable)
+            self._source.notices.report_names("waiting for the rest of", [name] * (is_stable or not self._source.options.should_follow))
         else:
-            offset, digest, _ = scanner.position
-            self._records[name] = structs.replace(
-                record, signature=item.signature, row_count=offset, digest=digest
-            )
+            self._records[name] = structs.replace(record, end=scanner.position, signature=item.signature)
         if self._source.options.should_follow and not scanner.has_ended:
             self._history.scanners[name] = item
             if len(self._history.scanners) > MAX_OPEN_SCANNERS:
@@ -262,11 +261,12 @@ class Scan:
     def _identify_file(self, name: str) -> Decision | None:
         """Return `None` if the file has no row."""
         probe, error = self._probes.get(name), self.errors.pop(name, None)
-        if name in self._cut_names and (error or (probe and not self._identifier.find_match(name, probe))):
+        is_cut = name in self._cut_names and name not in self._history.declarations.new_files
+        if is_cut and (error or (probe and not self._identifier.find_match(name, probe))):
             raise SourceChangedError(
                 f"{self._cut_names[name]} ends within a row, and {name} does not start with its header",
-                "Join both parts of the row in the first file, or delete them. If the row is complete, add a "
-                "line terminator",
+                f"Join both parts of the row in the first file, or delete the second and pass --new-file {name}. "
+                "If the row is complete, add a line terminator",
             )
         if error is not None:
             raise error
@@ -298,6 +298,8 @@ class Scan:
         if not scanner.has_partial_line():
             yield from scanner.scan_last_line() if is_compressed(name) or not options.should_follow else ()
         elif scanner.position.offset + 1 == start.offset or self._is_last_line_complete(name):
+            if options.is_stream:
+                self._source.notices.report_names("a last line without a terminator is read in", [name])
             try:
                 yield from scanner.scan_last_line()
             except SchemaError as error:
@@ -346,7 +348,7 @@ class Scan:
             is_moved = self._identifier.has_holder((record := self._records[name]).partition)
             if is_moved or name not in self.files:
                 del self._records[name]
-            if not (is_moved or name in self.files or record.row_count):
+            if not (is_moved or name in self.files or record.end):
                 self._source.notices.report_once(f"{name} was removed before its end was read")
         if not self.errors:
             heads = self._history.index.heads
