@@ -5,7 +5,6 @@ import pytest
 
 from livestage.feed.schema import Schema, SchemaError
 from livestage.forecasting.dataset import load_series
-from livestage.protocol.batches import decode_batch
 from tests.feed.csv_files import WITH_AND_WITHOUT_TRIGGER, compute_totals, format_time, write_table
 from tests.feed.receivers import JOB, FakeCluster, feed_source
 from tests.forecasting.series_files import load_after_refusal, load_values
@@ -97,5 +96,7 @@ def test_stream_has_no_spike_at_a_gap_of_its_time_table(tmp_path, has_trigger):
     totals = compute_totals(slots[-1] + 1, 1000)
     write_table(tmp_path / "times.csv", "id_time,time", enumerate(map(format_time, slots)))
     write_table(tmp_path / "port.csv", "id_time,ifHCInOctets", enumerate(totals[i] for i in slots))
-    feed_source(tmp_path, cluster := FakeCluster(), None, job=JOB, rows_per_batch=1)
-    assert max(np.abs(decode_batch(batch)["target"]).max() for batch in cluster.batches) < 15
+    batcher, _ = feed_source(tmp_path, FakeCluster(), None, job=JOB, rows_per_batch=1)
+    series = batcher.dataset.get_series(0)
+    assert series.values.tolist() == [totals[slot] - totals[slot - 1] for slot in slots if slot - 1 in slots]
+    assert series.slot_count == slots[-1]

@@ -92,13 +92,14 @@ def test_consecutive_series_beside_an_unnamed_one_are_refused(tmp_path, periods)
     assert sorted(series.slot_count for series in all_series) == sorted(period[2] for period in periods)
 
 
-def test_two_annotations_in_one_slot_are_no_ids(tmp_path):
+def test_two_annotations_that_often_share_a_slot_need_their_role(tmp_path):
     rows = [
         (format_time(300 * index + 6 * number, 1), "a", compute_traffic(index + number), tag)
         for index in range(600)
         for number, tag in enumerate(["timeout", "retry"] if index % 25 == 24 else [""])
     ]
-    (series,) = load_series(write_table(tmp_path / "a.csv", "time,host,traffic,tags", rows))
+    path = write_table(tmp_path / "a.csv", "time,host,traffic,tags", rows)
+    (series,) = load_after_refusal(path, 'columns.tags = "ignore"')
     assert series.slot_count == 600
 
 
@@ -106,4 +107,4 @@ def test_two_annotations_in_one_slot_are_no_ids(tmp_path):
 def test_one_series_whose_id_column_starts_with_empty_cells_is_read(tmp_path, name):
     rows = [(format_time(i), "a", name if i > 9 else "", compute_traffic(i)) for i in range(100)]
     (series,) = load_series(write_table(tmp_path / "a.csv", "time,host,ifName,traffic", rows))
-    assert (series.name, series.slot_count) == ("a/traffic", 100)
+    assert (series.name, series.slot_count) == (("a/lan/traffic", 90) if name else ("a/traffic", 100))
