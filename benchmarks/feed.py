@@ -56,8 +56,8 @@ def main():
                 "--rows-per-batch=1000",
             ]
             feed, restart = time_feed(path, *options), time_feed(path, *options)
-            log_mb = Path(name, cluster.manifest.job_id, f"feed-{path.name}.jsonl").stat().st_size / 1e6
-            print(f"{row_count} rows: read {read}, feed {feed}, restart {restart}, read log {log_mb:.2f} MB")
+            state_mb = Path(name, cluster.manifest.job_id, f"feed-{path.name}.sqlite").stat().st_size / 1e6
+            print(f"{row_count} rows: read {read}, feed {feed}, restart {restart}, state {state_mb:.2f} MB")
 
 
 if __name__ == "__main__":

@@ -1,43 +1,25 @@
 """A writer appends a member to a compressed file that was fed."""
 
 import bz2
-import contextlib
 import gzip
-import itertools
 import lzma
-import os
-import random
-import re
-import shutil
-import sqlite3
-import sys
-import threading
-import time
-import zipfile
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 
-from livestage.client.errors import BackpressureError, UnavailableError
-from livestage.feed import series_stream, cursors
-from livestage.feed.csv_reader.reader import CsvReader
-from livestage.feed.files import access, file_source, scan, scanner, pipe_source
-from livestage.feed.files.opening import open_source
-from livestage.feed.notices import Notices
-from livestage.feed.schema import Schema, SchemaError
+from livestage.feed.files import scanner
 from livestage.feed.source import SourceChangedError
-from livestage.feed.state import FeedState
-from livestage.feed.steps import FixedBatches, feed_steps
-from livestage.feed.submission import Submitter
-from livestage.forecasting import batcher
-from livestage.forecasting.proposal import propose_series
-from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from tests.feed.receivers import HEADER, JOB, ROWS_PER_BATCH, STATE_NAME, CrashError, FakeCluster, append_text, create_test_batcher, feed_source, format_rows
-from tests.feed.trials import Trial, append_bytes, compress_file, copy_and_truncate, replace_file, run_between_scans, wait_for_stable_signatures
-
+from livestage.protocol.errors import InvalidInputError
+from tests.feed.receivers import (
+    HEADER,
+    CrashError,
+    FakeCluster,
+    feed_source,
+    format_rows,
+)
+from tests.feed.trials import (
+    append_bytes,
+    run_between_scans,
+)
 
 COMPRESSORS = {"gz": gzip.compress, "bz2": bz2.compress, "xz": lzma.compress}
 
@@ -116,9 +98,9 @@ def test_changed_rows_before_an_incomplete_member_are_refused(path, member, suff
         follow_directory(path.parent, cluster, [lambda: None] * 2, scan_time_s=60)
 
 
-
-
-@pytest.mark.parametrize(("size", "options"), [(1, {}), (30, {"decimal": "."})], ids=["one_byte", "other_options"])
+@pytest.mark.parametrize(
+    ("size", "options"), [(1, {}), (30, {"decimal": "."})], ids=["one_byte", "other_options"]
+)
 def test_restarted_feed_waits_for_an_incomplete_member(path, member, size, options):
     follow_directory(path.parent, cluster := FakeCluster(), [])
     append_bytes(path, member[:size])

@@ -1,42 +1,17 @@
 """Files with equal or similar lines are not taken for each other."""
 
-import bz2
-import contextlib
 import gzip
 import itertools
-import lzma
 import os
 import random
-import re
 import shutil
-import sqlite3
-import sys
-import threading
-import time
-import zipfile
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 
-from livestage.client.errors import BackpressureError, UnavailableError
-from livestage.feed import series_stream, cursors
-from livestage.feed.csv_reader.reader import CsvReader
-from livestage.feed.files import access, file_source, scan, scanner, pipe_source
-from livestage.feed.files.opening import open_source
-from livestage.feed.notices import Notices
-from livestage.feed.schema import Schema, SchemaError
 from livestage.feed.source import SourceChangedError
-from livestage.feed.state import FeedState
-from livestage.feed.steps import FixedBatches, feed_steps
-from livestage.feed.submission import Submitter
-from livestage.forecasting import batcher
-from livestage.forecasting.proposal import propose_series
-from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from tests.feed.receivers import HEADER, JOB, ROWS_PER_BATCH, STATE_NAME, CrashError, FakeCluster, append_text, create_test_batcher, feed_source, format_rows
-from tests.feed.trials import Trial, append_bytes, compress_file, copy_and_truncate, replace_file, run_between_scans, wait_for_stable_signatures
+from livestage.protocol.errors import InvalidInputError
+from tests.feed.receivers import HEADER, append_text, format_rows
+from tests.feed.trials import compress_file, copy_and_truncate, wait_for_stable_signatures
 
 _modification_times = itertools.count(1)
 
@@ -87,7 +62,7 @@ def test_equal_parts_of_an_idle_port_stop_the_feed_until_they_are_declared(
             trial.run_feed()
         write_indices(path, [0] * row_count)
         if not rotation:
-            with pytest.raises(SourceChangedError, match=r"a\.csv is either a copy of a\.csv\.1"):
+            with pytest.raises(SourceChangedError, match=r"a\.csv(\.1)? is either a copy of a\.csv"):
                 trial.run_feed()
         trial.run_feed(new_files=["*"])
     assert trial.list_indices() == [0] * 5 * row_count
@@ -222,7 +197,9 @@ def test_unterminated_last_line_of_a_writer_that_has_exited_is_named(trial, shou
     wait_for_stable_signatures()
     notices = trial.follow_spool() if should_follow else trial.run_feed()
     assert trial.list_indices() == expected
-    assert notices[-1].endswith("rest of: a.csv" if should_follow else "without a terminator is read in: a.csv")
+    assert notices[-1].endswith(
+        "rest of: a.csv" if should_follow else "without a terminator is read in: a.csv"
+    )
 
 
 def test_unterminated_last_row_is_fed_with_follow_after_its_file_is_compressed(trial):

@@ -1,20 +1,12 @@
 """The feed submits every batch exactly once, whatever happens to it and however its source grows."""
 
-import bz2
-import contextlib
 import gzip
-import itertools
-import lzma
 import os
 import random
-import re
 import shutil
-import sqlite3
 import sys
 import threading
-import time
 import zipfile
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -22,21 +14,27 @@ from unittest import mock
 import pytest
 
 from livestage.client.errors import BackpressureError, UnavailableError
-from livestage.feed import series_stream, cursors
-from livestage.feed.csv_reader.reader import CsvReader
-from livestage.feed.files import access, file_source, scan, scanner, pipe_source
+from livestage.feed import series_stream
+from livestage.feed.files import access, scanner
 from livestage.feed.files.opening import open_source
 from livestage.feed.notices import Notices
-from livestage.feed.schema import Schema, SchemaError
+from livestage.feed.schema import Schema
 from livestage.feed.source import SourceChangedError
-from livestage.feed.state import FeedState
 from livestage.feed.steps import FixedBatches, feed_steps
 from livestage.feed.submission import Submitter
-from livestage.forecasting import batcher
 from livestage.forecasting.proposal import propose_series
-from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from tests.feed.receivers import HEADER, JOB, ROWS_PER_BATCH, STATE_NAME, CrashError, FakeCluster, append_text, create_test_batcher, feed_source, format_rows
-from tests.feed.trials import Trial, append_bytes, compress_file, copy_and_truncate, replace_file, run_between_scans, wait_for_stable_signatures
+from livestage.protocol.errors import InvalidInputError
+from tests.feed.receivers import (
+    HEADER,
+    JOB,
+    CrashError,
+    FakeCluster,
+    append_text,
+    create_test_batcher,
+    feed_source,
+    format_rows,
+)
+from tests.feed.trials import compress_file, run_between_scans
 
 
 @pytest.fixture(autouse=True, params=["default_sizes", "small_sizes"])
@@ -232,7 +230,9 @@ def test_fixed_step_count_resumes_and_never_reads_past_the_train_fraction(tmp_pa
         (path := tmp_path / "data.csv").write_text(text)
         steps_batcher = create_test_batcher(JOB if is_forecaster else None)
         source = open_source(path, Schema(), Notices(), propose_series if is_forecaster else None)
-        feed_steps(FixedBatches(source, steps_batcher, 0.8), Submitter(cluster, "test", print), step_count, str)
+        feed_steps(
+            FixedBatches(source, steps_batcher, 0.8), Submitter(cluster, "test", print), step_count, str
+        )
         return cluster.batches
 
     cluster, text = FakeCluster(), HEADER + format_rows(0, 100)
@@ -445,9 +445,7 @@ def test_file_that_is_deleted_before_its_end_was_read_is_named(tmp_path, fed_fil
     with pytest.raises(CrashError):
         run_feed(tmp_path, path.parent, cluster, actions=[])
     path.unlink()
-    assert run_feed(tmp_path, path.parent, cluster) == [
-        "a.csv was removed before its end was read"
-    ]
+    assert run_feed(tmp_path, path.parent, cluster) == ["a.csv was removed before its end was read"]
 
 
 @pytest.mark.parametrize("is_copy", [False, True])
@@ -465,7 +463,7 @@ def test_unreadable_new_file_is_named_and_awaited_with_follow(tmp_path, monkeypa
         return open(file_path, *arguments, **options)
 
     monkeypatch.setattr(access, "open", open_file, raising=False)
-    with pytest.raises(InvalidInputError, match="cannot be read: .*Permission denied"):
+    with pytest.raises(InvalidInputError, match=r"cannot be read: .*Permission denied"):
         run_feed(tmp_path, path.parent, cluster)
     with mock.patch.object(Notices, "report_once") as report_once, pytest.raises(CrashError):
         run_feed(tmp_path, path.parent, cluster, actions=[unreadable_paths.clear])
@@ -517,8 +515,6 @@ def test_file_that_gives_no_valid_batch_can_be_deleted(tmp_path, fed_file):
     assert cluster.list_values() == [*range(1000, 1010), 1, 2, *range(1020, 1028)]
 
 
-
-
 def test_incomplete_copy_of_a_removed_file_repeats_and_loses_no_row(tmp_path, fed_file):
     path, cluster = fed_file
     path.unlink()
@@ -551,12 +547,16 @@ def test_follow_waits_for_the_unreadable_copy_of_a_renamed_file(trial, monkeypat
 @pytest.mark.parametrize("row_count", [1, 2])
 def test_follow_waits_for_the_truncation_of_an_unread_file(trial, row_count):
     shutil.copy(path := trial.write_rows("a.csv", 0, row_count), trial.spool / "a.csv.1")
-    trial.follow_spool(lambda: os.truncate(path, 0), lambda: append_text(path, HEADER + format_rows(row_count, 20)))
+    trial.follow_spool(
+        lambda: os.truncate(path, 0), lambda: append_text(path, HEADER + format_rows(row_count, 20))
+    )
     assert trial.list_indices() == list(range(20))
 
 
 def test_skipped_invalid_rows_are_written_once(trial):
-    (path := trial.spool / "a.csv").write_text(HEADER + format_rows(0, 20) + "20,1020,7\n" + format_rows(21, 30))
+    (path := trial.spool / "a.csv").write_text(
+        HEADER + format_rows(0, 20) + "20,1020,7\n" + format_rows(21, 30)
+    )
     for start in (30, 32):
         append_text(path, format_rows(start, start + 2))
         trial.run_feed(on_invalid="skip")

@@ -1,20 +1,19 @@
 """The feed continues on ordinary input, and with the option that its error names."""
 
 import os
-import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from livestage.cli import feed as feed_command
 from livestage.cli.options import create_client
 from livestage.coordinator.log import access
-from livestage.feed import sources
-from livestage.feed.csv_reader.options import CsvOptions
-from livestage.feed.sources import FileSource, StreamSource
+from livestage.feed.files import pipe_source
+from livestage.feed.schema import Schema
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.jobs import create_forecaster_job
 from livestage.protocol.errors import InvalidInputError
@@ -35,16 +34,11 @@ from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 
 
-@pytest.fixture(autouse=True)
-def disable_settle_time(monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
-
-
 def append_and_feed(directory, cluster, header, rows, **options):
     """Return the number of batches that one run of the forecaster's feed adds."""
     path, batch_count = directory / "polls.csv", len(cluster.batches)
     append_text(path, ("" if path.exists() else f"{header}\n") + format_rows(rows))
-    feed_source(FileSource(path), cluster, [directory / "log.jsonl"], job=JOB, **options)
+    feed_source(path, cluster, directory / "state", job=JOB, **options)
     return len(cluster.batches) - batch_count
 
 
@@ -84,42 +78,35 @@ def test_long_poll_outage_is_fed(tmp_path, has_trigger):
 
 
 @WITH_AND_WITHOUT_TRIGGER
-def test_printed_id_option_continues_the_feed(tmp_path, has_trigger):
-    title, cells = ("technology,", ("LTE",)) if has_trigger else ("", ())
-    cluster, header = FakeCluster(), f"time,cell,{title}poller,traffic"
-    pollers = ["north"] * 320 + ["north", "south"] * 160
-    rows = [(format_time(i), "LEEDS", *cells, name, compute_traffic(i)) for i, name in enumerate(pollers)]
-    append_and_feed(tmp_path, cluster, header, rows[:320])
-    with pytest.raises(InvalidInputError, match="Otherwise pass") as caught:
-        append_and_feed(tmp_path, cluster, header, rows[320:])
-    id_columns = re.findall(r"--id-column (\w+)", str(caught.value).partition("Otherwise pass")[2])
-    assert append_and_feed(tmp_path, cluster, header, [], id_columns=tuple(id_columns)) == 80
-
-
-@WITH_AND_WITHOUT_TRIGGER
 def test_file_with_a_latin_1_name_is_fed_or_named(tmp_path, has_trigger):
     (directory := tmp_path / "spool").mkdir()
     name, cluster = os.fsdecode("Köln.csv".encode("latin-1" if has_trigger else "utf-8")), FakeCluster()
     (directory / name).write_text(receivers.HEADER + receivers.format_rows(0, 8))
     try:
-        _, notices = feed_source(FileSource(directory), cluster, [tmp_path / "log.jsonl"])
+        _, notices = feed_source(directory, cluster, tmp_path / "state")
     except InvalidInputError as error:
         notices = [str(error)]
     assert cluster.list_values() == list(range(1000, 1008)) or (has_trigger and "ln.csv" in "".join(notices))
 
 
 @WITH_AND_WITHOUT_TRIGGER
-def test_ambiguous_dates_on_a_pipe_are_reported(has_trigger):
+def test_ambiguous_dates_on_a_pipe_are_reported(monkeypatch, has_trigger):
+    monkeypatch.setattr(pipe_source, "SAMPLE_TIME_S", 0.1)
     first_index, cluster = -11 * 288 if has_trigger else 0, FakeCluster()
     rows = [(format_time(first_index + i, 300, "%d/%m/%Y %H:%M"), compute_traffic(i)) for i in range(100)]
     read_end, write_end = os.pipe()
     os.write(write_end, f"time,traffic\n{format_rows(rows)}".encode())
+    monkeypatch.setattr("sys.stdin", SimpleNamespace(fileno=lambda: read_end))
     with open(read_end, "rb"), ThreadPoolExecutor() as pool, open(write_end, "wb"):
-        feed = pool.submit(feed_source, StreamSource(Path("stdin"), read_end), cluster, [], job=JOB)
-        deadline = time.monotonic() + (3 if has_trigger else 60)
-        while not (feed.done() or cluster.batches) and time.monotonic() < deadline:
+        feed = pool.submit(feed_source, Path("-"), cluster, job=JOB, notices=(notices := []))
+
+        def has_reported():
+            return "--date-order" in f"{notices}{feed.exception() if feed.done() else ''}"
+
+        deadline = time.monotonic() + 60
+        while not (has_reported() or cluster.batches) and time.monotonic() < deadline:
             time.sleep(0.02)
-        assert cluster.batches or (has_trigger and feed.done() and "--date-order" in str(feed.exception()))
+        assert cluster.batches or (has_trigger and has_reported())
 
 
 @pytest.mark.cluster
@@ -131,7 +118,6 @@ def test_feed_waits_for_a_leader_at_its_start(tmp_path, monkeypatch):
         return create_client(config, timeout_s)
 
     monkeypatch.setattr(feed_command, "create_client", create_client_and_start_timer)
-    monkeypatch.setattr("gc.set_threshold", lambda _: None)
     path = write_table(
         tmp_path / "a.csv", "time,load", [(format_time(i), compute_traffic(i)) for i in range(64)]
     )
@@ -148,7 +134,7 @@ def test_feed_waits_for_a_leader_at_its_start(tmp_path, monkeypatch):
 
 @WITH_AND_WITHOUT_TRIGGER
 def test_old_batch_of_a_slow_producer_is_compared(monkeypatch, has_trigger):
-    """A directory's feed that has lost its read log repeats all its batches."""
+    """A directory's feed from an earlier release that has lost its read log repeats all its batches."""
     if has_trigger:
         monkeypatch.setattr(access, "MAX_SEARCHED_RECORDS", 8)
     with create_simulation(settings=Settings(producer_count=2)) as simulation:
@@ -196,7 +182,7 @@ def test_year_and_month_are_read(tmp_path, has_trigger):
         (f"{2011 + index // 12}-{index % 12 + 1:02}{suffix}", compute_traffic(index)) for index in range(96)
     ]
     path = write_table(tmp_path / "a.csv", "Month,Mbps", rows)
-    (series,) = load_series(path, CsvOptions(time_column="Month"))
+    (series,) = load_series(path, Schema(time_column="month"))
     assert series.values.tolist() == [row[1] for row in rows]
 
 

@@ -1,42 +1,22 @@
 """The feed continues a file that it can identify, stops if it is in doubt, and continues after each stop."""
 
-import bz2
-import contextlib
 import gzip
 import itertools
-import lzma
 import os
-import random
-import re
 import shutil
-import sqlite3
-import sys
-import threading
 import time
-import zipfile
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 
-from livestage.client.errors import BackpressureError, UnavailableError
-from livestage.feed import series_stream, cursors
-from livestage.feed.csv_reader.reader import CsvReader
-from livestage.feed.files import access, file_source, scan, scanner, pipe_source
-from livestage.feed.files.opening import open_source
-from livestage.feed.notices import Notices
-from livestage.feed.schema import Role, Schema, SchemaError
+from livestage.feed import cursors
+from livestage.feed.files import access, scan, scanner
+from livestage.feed.schema import Role
 from livestage.feed.source import SourceChangedError
-from livestage.feed.state import FeedState
-from livestage.feed.steps import FixedBatches, feed_steps
-from livestage.feed.submission import Submitter
-from livestage.forecasting import batcher
-from livestage.forecasting.proposal import propose_series
-from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from tests.feed.receivers import HEADER, JOB, ROWS_PER_BATCH, STATE_NAME, CrashError, FakeCluster, append_text, create_test_batcher, feed_source, format_rows
-from tests.feed.trials import Trial, append_bytes, compress_file, copy_and_truncate, replace_file, run_between_scans, wait_for_stable_signatures
+from livestage.protocol.errors import InvalidInputError
+from tests.feed.receivers import HEADER, JOB, append_text, format_rows
+from tests.feed.trials import compress_file, copy_and_truncate, replace_file
 
 
 @pytest.mark.parametrize("create_link", [Path.symlink_to, Path.hardlink_to])
@@ -238,7 +218,7 @@ def test_stray_quote_that_joins_rows_is_refused(trial, later_cell):
     cells = ["port", "port", "port", '"Two\nlines, and a ""quote""" ', '"Uplink', "port", later_cell, "port"]
     text = "time,description,value\n" + "".join(f"{i},{cell},{1000 + i}\n" for i, cell in enumerate(cells))
     (path := trial.spool / "a.csv").write_text(text)
-    with pytest.raises(InvalidInputError, match="line [78]: .*quote"):
+    with pytest.raises(InvalidInputError, match=r"line [78]: .*quote"):
         trial.run_feed()
     path.write_text(text.replace('"Uplink', "Uplink"))
     trial.run_feed()
@@ -341,8 +321,6 @@ def test_rotated_copy_without_the_first_and_the_last_rows_is_refused(trial, star
     assert trial.list_indices() == list(range(row_count))
 
 
-
-
 def test_file_that_is_replaced_during_the_listing_is_not_fed_again_through_its_link(trial, monkeypatch):
     path, read_status = trial.write_rows("a.csv", 0, 10), os.stat
     (trial.spool / "latest.csv").symlink_to(path)
@@ -416,8 +394,12 @@ def test_unrelated_file_with_the_rows_of_a_removed_one_needs_a_declaration(trial
     assert trial.list_indices() == expected
 
 
-@pytest.mark.parametrize(("identity", "expected"), [("content", range(12)), ("path", [*range(10), *range(12)])])
-def test_file_that_replaces_one_with_its_rows_is_a_renaming_unless_the_path_identifies(trial, identity, expected):
+@pytest.mark.parametrize(
+    ("identity", "expected"), [("content", range(12)), ("path", [*range(10), *range(12)])]
+)
+def test_file_that_replaces_one_with_its_rows_is_a_renaming_unless_the_path_identifies(
+    trial, identity, expected
+):
     path = trial.write_rows("port1.csv", 0, 10)
     trial.run_feed()
     replace_file(path, HEADER + format_rows(0, 12), "port2.csv")

@@ -12,15 +12,16 @@ from types import SimpleNamespace
 
 import pytest
 
-from livestage.feed import file_identity, read_log, source_reader, sources
-from livestage.feed.csv_reader.options import DecimalMark
-from livestage.feed.sources import FileSource, SourceChangedError
+from livestage.feed import cursors
+from livestage.feed.files import access, scanner
+from livestage.feed.source import SourceChangedError
 from tests.feed.receivers import HEADER, ROWS_PER_BATCH, CrashError, FakeCluster, feed_source, format_rows
+from tests.feed.trials import run_between_scans
 
 SEED_COUNT = int(os.environ.get("FEED_SEED_COUNT", "60"))
 OPERATION_COUNT = 30
 ROTATED_NAME_FORMATS = ["{}.csv.{}", "{}.{}.csv", "old/{}.csv.{}", "zold/{}.csv.{}"]
-OPTIONS = [{}, {}, {"decimal_mark": DecimalMark.POINT}, {"encoding": "latin-1"}]
+OPTIONS = [{}, {}, {"decimal": "."}, {"encoding": "latin-1"}]
 
 
 class Spool:
@@ -163,69 +164,68 @@ class Spool:
         return self._paths.pop(self.random.randrange(len(self._paths))) if self._paths else None
 
 
-class InterleavedSource(FileSource):
-    """Calls `advance` before each access, also between the files of one listing."""
+def interleave_accesses(monkeypatch, advance):
+    """Call `advance` before each access of the feed to a file, also between the files of one listing."""
 
-    def __init__(self, path, advance):
-        super().__init__(path)
-        self._advance = advance
+    def wrap_function(function):
+        return lambda *arguments, **options: (advance(), function(*arguments, **options))[1]
 
-    def _get_path(self, name):
-        self._advance()
-        return super()._get_path(name)
+    functions = {name: wrap_function(getattr(os, name)) for name in ("stat", "pread", "scandir")}
+    monkeypatch.setattr(access, "os", SimpleNamespace(**vars(os) | functions))
+    monkeypatch.setattr(access, "open", wrap_function(open), raising=False)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 @pytest.mark.parametrize("has_archives", [False, True])
 def test_random_file_operations_feed_each_row_once(tmp_path, monkeypatch, seed, has_archives):
     generator = random.Random(seed)
-    monkeypatch.setattr(sources, "MAX_EXTENT_BYTES", generator.choice([50, 1 << 20]))
-    monkeypatch.setattr(read_log, "MIN_UPDATE_BYTES", generator.choice([1500, 1 << 20]))
-    monkeypatch.setattr(file_identity, "INCOMPLETE_COPY_TIMEOUT_S", float("inf"))
-    monkeypatch.setattr(file_identity, "time", SimpleNamespace(monotonic=itertools.count().__next__))
+    monkeypatch.setattr(scanner, "MAX_BLOCK_BYTES", generator.choice([50, 1 << 20]))
+    monkeypatch.setattr(cursors, "RECENT_PARTITION_COUNT", generator.choice([1, 16]))
     monkeypatch.setattr(os, "fdatasync", lambda _: None)
     spool, cluster = Spool(tmp_path / "spool", generator), FakeCluster(0.02, seed)
     steps, race_probability = spool.iterate_steps(has_archives), generator.choice([0, 0.01, 0.05])
-    is_finished, log_paths = False, [tmp_path / "log.jsonl"]
+    is_finished, state_directory = False, tmp_path / "state"
 
     def advance_spool(step_count):
         nonlocal is_finished
         for _ in range(step_count):
             is_finished = next(steps, True) is True
 
-    def advance_or_crash(_):
+    def advance_or_crash():
         advance_spool(generator.choice([1, 1, 1, 4]))
         if is_finished or generator.random() < 0.1:
             raise CrashError
 
     def run_feed(source, should_follow, **options):
-        """A file that got both a new name and a new inode between two scans is in doubt."""
+        """A file that a scan has missed during its renaming is in doubt."""
         continued_files = []
         while True:
             try:
                 return feed_source(
-                    source, cluster, log_paths, should_follow, continued_files=continued_files, **options
+                    source,
+                    cluster,
+                    state_directory,
+                    should_follow,
+                    continued_files=continued_files,
+                    **options,
                 )
             except SourceChangedError as error:
-                if not re.match(r"\S*file\d+\S* starts with the .* but is another file", str(error)):
+                if not re.match(r"\S*file\d+\S* starts with the .*, which was removed", str(error)):
                     raise
                 continued_files.append(str(error).split()[0])
 
-    monkeypatch.setattr(source_reader, "time", SimpleNamespace(sleep=advance_or_crash))
+    interleave_accesses(monkeypatch, lambda: advance_spool(generator.random() < race_probability))
     while not is_finished:
         advance_spool(generator.choice([0, 3, 12]))
-        source = InterleavedSource(
-            spool.directory, lambda: advance_spool(generator.random() < race_probability)
-        )
-        with pytest.raises(CrashError):
-            run_feed(source, True, **generator.choice(OPTIONS))
+        with run_between_scans([advance_or_crash] * 1000), pytest.raises(CrashError):
+            run_feed(spool.directory, True, **generator.choice(OPTIONS))
 
     cluster.crash_probability = 0
     row_count = (spool.row_count // ROWS_PER_BATCH + 1) * ROWS_PER_BATCH
     (spool.directory / "zz.csv").write_text(HEADER + format_rows(spool.row_count, row_count))
-    run_feed(FileSource(spool.directory), False)
+    run_feed(spool.directory, False)
     if name := spool.trim_file():
         with pytest.raises(SourceChangedError, match=re.escape(f"--continue-file {name}")):
-            feed_source(FileSource(spool.directory), cluster, log_paths)
-        feed_source(FileSource(spool.directory), cluster, log_paths, continued_files=[name])
+            feed_source(spool.directory, cluster, state_directory)
+        feed_source(spool.directory, cluster, state_directory, continued_files=[name])
     assert sorted(cluster.list_values()) == list(range(1000, 1000 + row_count))

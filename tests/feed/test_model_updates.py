@@ -1,20 +1,21 @@
 """`livestage feed` builds each batch with the job's current model, or stops."""
 
 import contextlib
+import itertools
 import shutil
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 from typer.testing import CliRunner
 
 from livestage.cli import feed
 from livestage.client.errors import UnavailableError
 from livestage.compute.sources import MODEL_CODE_PROBE, compute_code_digest, describe_library
-from livestage.protocol.batches import decode_batch
+from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import LegacyRevision
-from livestage.protocol.records import Revision
 from tests.feed.receivers import HEADER, JOB, FakeCluster, ValueModel, format_rows
 
 
@@ -86,7 +87,6 @@ def run_feed(tmp_path, spool, monkeypatch):
         arguments = [str(spool), "--state-directory", str(tmp_path / str(id(client))), *options]
         assert CliRunner().invoke(feed.app, arguments, catch_exceptions=False).exit_code == 0
 
-    monkeypatch.setattr(feed.gc, "set_threshold", lambda _: None)
     return run_command
 
 
@@ -98,7 +98,11 @@ def test_running_feed_applies_an_update_of_log_scale(spool, run_feed, options):
     updated.actions[2] = lambda: updated.update_job(log_job)
     for client in clients:
         run_feed(client, *options)
-    assert updated.batches == linear.batches[:2] + logarithmic.batches[2:] != linear.batches
+    assert (
+        updated.list_tensors()
+        == linear.list_tensors()[:2] + logarithmic.list_tensors()[2:]
+        != linear.list_tensors()
+    )
 
 
 def test_batch_whose_reply_is_lost_during_an_update_is_submitted_once(run_feed):
@@ -179,122 +183,104 @@ def test_file_with_an_added_column_is_fed_after_an_update(spool, run_feed):
         assert client.list_values() == list(range(1000, 1028))
 
 
-def test_steps_continue_in_a_successor_with_other_batches(run_feed, tmp_path):
-    client = FakeClient(create_offset_job(1000))
-    run_feed(client, "--steps", "2")
-    (directory := tmp_path / str(id(client)) / "job").rename(directory.with_name("predecessor"))
-    client.batches, client.predecessor_sequences = [b"built by the predecessor"] * 2, (2,)
-    run_feed(client, "--steps", "4")
-    del client.batches[:2]
-    assert client.list_values() == list(range(2008, 2016))
+def test_steps_continue_in_a_successor_with_other_batches(run_feed):
+    run_feed(client := FakeClient(create_offset_job(0)), "--steps", "2")
+    successor = FakeClient(create_offset_job(1000))
+    successor.get_current_manifest().job_id = "successor"
+    successor.batches, successor.predecessor_sequences = client.batches, (2,)
+    run_feed(successor, "--steps", "4")
+    assert successor.list_values() == [*range(1000, 1008), *range(2008, 2016)]
 
 
-def test_steps_continue_at_the_next_row_after_updates_of_the_batch_size(run_feed):
+@pytest.mark.parametrize("is_updated", [False, True])
+def test_steps_continue_at_the_next_row_with_another_batch_size_and_no_state(run_feed, tmp_path, is_updated):
     client = FakeClient(job := create_offset_job(0))
-    run_feed(client, "--steps", "2", "--rows-per-batch", "2")
-    with pytest.raises(InvalidInputError, match="batch 2 is not the one"):
-        run_feed(client, "--steps", "3", "--rows-per-batch", "7")
-    for row_count, step_counts in (("5", "234"), ("2", "56")):
-        client.update_job(job)
+    for row_count, step_counts in (("2", "2"), ("5", "234"), ("2", "56")):
+        if is_updated:
+            client.update_job(job)
         for step_count in step_counts:
             run_feed(client, "--steps", step_count, "--rows-per-batch", row_count)
+            shutil.rmtree(tmp_path / str(id(client)))
     assert client.list_values() == [*range(1000, 1016), 1000, 1001]
 
 
-class LoggingClient(FakeClient):
-    """Commits each batch at once. Its feed loses the state directory after each run."""
-
-    def __init__(self, run_feed, directory):
-        super().__init__(create_offset_job(0))
-        self.first_step = 1
-        self._revisions = {}
-        self._run_feed, self._state_directory = run_feed, directory / str(id(self))
-
-    def feed_steps(self, step_count, row_count, *options):
-        shutil.rmtree(self._state_directory, ignore_errors=True)
-        self._run_feed(self, "--steps", str(step_count), "--rows-per-batch", str(row_count), *options)
-
-    def submit_batch(self, batch, producer, sequence, timeout_s):
-        self._revisions.setdefault(sequence, self.get_current_manifest().revision)
-        return super().submit_batch(batch, producer, sequence, timeout_s)
-
-    def get_status(self, timeout_s=None):
-        revision = self.get_current_manifest().revision
-        earlier_count = sum(other < revision for other in self._revisions.values())
-        return SimpleNamespace(revision=revision, revision_step=earlier_count + 1)
-
-    def get_log_info(self):
-        return SimpleNamespace(first_step=self.first_step)
-
-    def get_commits(self, first_step):
-        steps = range(first_step, len(self.batches) + 1)[:2]
-        return [SimpleNamespace(step=step, sequence=step, producer="steps-spool") for step in steps]
-
-    def get_commit_record(self, step):
-        plan = SimpleNamespace(revision=Revision(self._revisions[step], ""))
-        batch = SimpleNamespace(row_count=len(decode_batch(self.batches[step - 1])["value"]))
-        return SimpleNamespace(spec=SimpleNamespace(full_plan=plan), batch=batch)
-
-
-def test_steps_without_a_state_directory_take_the_earlier_sizes_from_the_log(run_feed, tmp_path):
-    client = LoggingClient(run_feed, tmp_path)
-    client.feed_steps(2, 2)
-    with pytest.raises(InvalidInputError, match="batch 2 is not the one"):
-        client.feed_steps(3, 7)
-    for row_count, step_counts in ((5, (2, 3, 4)), (2, (5, 6))):
-        client.update_job(create_offset_job(0))
-        for step_count in step_counts:
-            client.feed_steps(step_count, row_count)
-    assert client.list_values() == [*range(1000, 1016), 1000, 1001]
-
-
-@pytest.mark.parametrize("first_step", [1, 2])
-def test_steps_of_an_unchanged_size_need_no_state_directory(run_feed, tmp_path, first_step):
-    client = LoggingClient(run_feed, tmp_path)
-    client.feed_steps(2, 4)
-    client.update_job(create_offset_job(1000))
-    client.first_step = first_step
-    client.feed_steps(4, 4)
-    assert client.list_values() == [*range(1000, 1008), *range(2008, 2016)]
-
-
-@pytest.mark.parametrize(("first_step", "hint"), [(1, "suggests --earlier-batches 2x2"), (3, "in order")])
-def test_steps_of_an_unconfirmed_size_stop_until_it_is_stated(run_feed, tmp_path, first_step, hint):
-    client = LoggingClient(run_feed, tmp_path)
-    client.feed_steps(2, 2)
-    client.update_job(create_offset_job(1000))
-    client.first_step = first_step
-    with pytest.raises(InvalidInputError, match=f"pass --earlier-batches 2xROWS.*{hint}$"):
-        client.feed_steps(3, 5)
-    for text, message in (("2", "expected COUNTxROWS"), ("3x2", "has submitted 2")):
-        with pytest.raises(InvalidInputError, match=message):
-            client.feed_steps(3, 5, "--earlier-batches", text)
-    for step_count in (3, 4):
-        client.feed_steps(step_count, 5, "--earlier-batches", "2x2")
-    assert client.list_values() == [*range(1000, 1004), *range(2004, 2014)]
-
-
-def test_steps_change_their_size_after_a_settings_update_of_an_upgraded_job(run_feed):
-    def update_settings():
-        client.update_job(job)
-        client.get_current_manifest().legacy_revision = LegacyRevision(0, {})
-
+def test_steps_refuse_changed_data_unless_an_update_followed_the_last_batch(spool, run_feed):
     client = FakeClient(job := create_offset_job(0))
-    run_feed(client, "--steps", "2", "--rows-per-batch", "2")
-    update_settings()  # The automatic revision.
-    with pytest.raises(InvalidInputError, match="batch 2 is not the one"):
-        run_feed(client, "--steps", "3", "--rows-per-batch", "5")
-    update_settings()
-    run_feed(client, "--steps", "3", "--rows-per-batch", "5")
-    assert client.list_values() == list(range(1000, 1009))
-
-
-def test_steps_refuse_changed_data_in_the_second_run_in_an_upgraded_job(spool, run_feed):
-    client = FakeClient(job := create_offset_job(0))
-    for _ in range(2):  # The automatic revision and a settings update.
-        client.update_job(job)
-    client.get_current_manifest().legacy_revision = LegacyRevision(0, {})
+    client.actions[1] = lambda: client.update_job(job)
     run_feed(client, "--steps", "2")
     (spool / "a.csv").write_text(HEADER + format_rows(3, 30))
     with pytest.raises(InvalidInputError, match="batch 2 is not the one"):
         run_feed(client, "--steps", "3")
+    client.update_job(job)
+    run_feed(client, "--steps", "3")
+    assert client.list_values() == [*range(1000, 1008), *range(1011, 1015)]
+
+
+def test_producer_of_a_stream_is_refused_with_steps(run_feed):
+    run_feed(client := FakeClient(create_offset_job(0)), "--producer", "a")
+    with pytest.raises(InvalidInputError, match="a run that differs in --steps"):
+        run_feed(client, "--producer", "a", "--steps", "9")
+
+
+def create_upgraded_client(sizes):
+    """Its producer has batches of an earlier release, which have no cursor."""
+    client, bounds = FakeClient(create_offset_job(0)), itertools.accumulate(sizes, initial=1000)
+    client.batches = [encode_batch({"value": np.arange(*pair)}) for pair in itertools.pairwise(bounds)]
+    client.update_job(create_offset_job(0))
+    client.get_current_manifest().legacy_revision = LegacyRevision(0, {})
+    return client
+
+
+def test_steps_of_an_earlier_release_continue_if_the_job_confirms_the_last_batch(run_feed):
+    client = create_upgraded_client([2, 2])
+    with pytest.raises(InvalidInputError, match="batch 2 of these rows is not the one"):
+        run_feed(client, "--steps", "3", "--rows-per-batch", "5")
+    run_feed(client, "--steps", "4", "--rows-per-batch", "2")
+    assert client.list_values() == list(range(1000, 1008))
+
+
+@pytest.mark.parametrize("is_updated", [False, True])
+def test_steps_of_an_earlier_release_take_the_sizes_from_its_state_directory(run_feed, tmp_path, is_updated):
+    client = create_upgraded_client([2, 2, 5])
+    if is_updated:
+        client.update_job(create_offset_job(1000))
+    (directory := tmp_path / str(id(client)) / "job").mkdir(parents=True)
+    (directory / "steps-spool.sizes").write_text('{"0":2,"2":5}')
+    run_feed(client, "--steps", "4", "--rows-per-batch", "3")
+    assert client.list_values() == [*range(1000, 1009), *(1009 + 1000 * is_updated + i for i in range(3))]
+
+
+def test_steps_of_an_unconfirmed_size_stop_until_it_is_stated(run_feed):
+    client = create_upgraded_client([2, 2])
+    client.update_job(create_offset_job(1000))
+    options = ["--rows-per-batch", "5", "--earlier-batches"]
+    with pytest.raises(InvalidInputError, match="pass --earlier-batches 2xROWS"):
+        run_feed(client, "--steps", "3", *options[:2])
+    for text, message in (("2", "expected COUNTxROWS"), ("3x2", "has submitted 2")):
+        with pytest.raises(InvalidInputError, match=message):
+            run_feed(client, "--steps", "3", *options, text)
+    for step_count in "34":
+        run_feed(client, "--steps", step_count, *options, "2x2")
+    assert client.list_values() == [*range(1000, 1004), *range(2004, 2014)]
+
+
+class IncompleteModel(OffsetModel):
+    def create_example_batch(self):
+        return {**super().create_example_batch(), "label": np.zeros(4, np.int64)}
+
+
+@pytest.mark.parametrize("options", [[], ["--steps", "2"]])
+def test_dry_run_refuses_a_batch_that_the_job_would(spool, tmp_path, options):
+    def run_command(model):
+        (path := tmp_path / "job.toml").write_text(
+            f'name = "a"\nmodel = "{__name__}:{model}"\nstage_count = 1'
+        )
+        return CliRunner().invoke(
+            feed.app, [str(spool), "--dry-run", str(path), *options], catch_exceptions=False
+        )
+
+    assert f"{2 if options else 4} batches" in run_command("OffsetModel").stdout
+    with pytest.raises(
+        InvalidInputError, match=r"tensor names are \['value'\], expected \['label', 'value'\]"
+    ):
+        run_command("IncompleteModel")

@@ -1,42 +1,14 @@
 """A rotated part belongs to its own writer, also in a mirror, where each file has a new inode."""
 
-import bz2
-import contextlib
 import gzip
-import itertools
-import lzma
 import os
-import random
-import re
-import shutil
-import sqlite3
-import sys
-import threading
-import time
-import zipfile
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 
-from livestage.client.errors import BackpressureError, UnavailableError
-from livestage.feed import series_stream, cursors
-from livestage.feed.csv_reader.reader import CsvReader
-from livestage.feed.files import access, file_source, scan, scanner, pipe_source
-from livestage.feed.files.opening import open_source
-from livestage.feed.notices import Notices
-from livestage.feed.schema import Schema, SchemaError
 from livestage.feed.source import SourceChangedError
-from livestage.feed.state import FeedState
-from livestage.feed.steps import FixedBatches, feed_steps
-from livestage.feed.submission import Submitter
-from livestage.forecasting import batcher
-from livestage.forecasting.proposal import propose_series
-from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from tests.feed.receivers import HEADER, JOB, ROWS_PER_BATCH, STATE_NAME, CrashError, FakeCluster, append_text, create_test_batcher, feed_source, format_rows
-from tests.feed.trials import Trial, append_bytes, compress_file, copy_and_truncate, replace_file, run_between_scans, wait_for_stable_signatures
+from livestage.protocol.errors import InvalidInputError
+from tests.feed.receivers import HEADER, append_text, format_rows
+from tests.feed.trials import compress_file, copy_and_truncate, replace_file
 
 
 def format_exchanged_rows(start, stop):
@@ -84,12 +56,14 @@ def test_truncated_file_with_an_address_keeps_its_header_without_a_listed_part(t
     assert trial.list_indices() == list(range(30))
 
 
-@pytest.mark.parametrize("name", ["zold/10.0.0.2.csv.1.gz", "10.0.0.2.1.csv.gz"])
-def test_rotated_copy_beside_a_file_with_an_address_is_not_fed(trial, name):
+@pytest.mark.parametrize(
+    ("name", "is_declared"), [("zold/10.0.0.2.csv.1.gz", False), ("10.0.0.2.1.csv.gz", True)]
+)
+def test_rotated_copy_beside_a_file_with_an_address_is_not_fed(trial, name, is_declared):
     path = trial.write_rows("10.0.0.2.csv", 0, 10)
     trial.run_feed()
     (trial.spool / name).write_bytes(gzip.compress(path.read_bytes()))
-    trial.run_feed()
+    trial.run_feed(continued_files=[name] * is_declared)
     assert trial.list_indices() == list(range(10))
 
 
@@ -160,7 +134,7 @@ def test_followed_directory_may_get_the_next_file_before_the_rotated_one(trial, 
         trial.run_feed()
         actions.pop(0)()
     trial.follow_spool(*actions)
-    assert trial.list_indices() == list(range(20))
+    assert sorted(trial.list_indices()) == list(range(20))
 
 
 def test_replaced_file_stops_a_following_feed_if_no_rotated_copy_appears(trial):

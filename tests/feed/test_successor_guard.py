@@ -7,13 +7,13 @@ from unittest import mock
 import msgspec
 import pytest
 
-from livestage.cli.feed import READ_LOG_SUFFIX, check_resubmission
+from livestage.cli.feed import PRODUCER_SUFFIXES, check_resubmission
 from livestage.protocol.errors import InvalidInputError
 
 
-def is_feed_accepted(state_directory, predecessor_ids, last_sequence):
+def is_feed_accepted(state_directory, predecessor_ids, last_sequence, name="feed-a.sqlite"):
     (state_directory / "old").mkdir()
-    (state_directory / "old" / f"feed-a{READ_LOG_SUFFIX}").touch()
+    (state_directory / "old" / name).touch()
     client = mock.Mock()
     client.get_last_sequence.return_value = last_sequence
     client.get_predecessor_job_ids.return_value = predecessor_ids
@@ -35,6 +35,10 @@ def test_feed_waits_for_the_end_of_log_resubmit(tmp_path, last_sequence):
     assert is_feed_accepted(tmp_path, ["old"], last_sequence) == (last_sequence == 10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second fine-tuning run has the same inputs")
-def test_successor_from_weights_without_metadata_refuses_the_old_producer(tmp_path):
-    assert not is_feed_accepted(tmp_path, [], 0)
+@pytest.mark.parametrize("suffix", PRODUCER_SUFFIXES)
+def test_successor_from_weights_without_metadata_refuses_the_old_producer(tmp_path, suffix):
+    assert not is_feed_accepted(tmp_path, [], 0, f"feed-a{suffix}")
+
+
+def test_job_from_weights_without_metadata_accepts_a_producer_that_no_other_job_had(tmp_path):
+    assert is_feed_accepted(tmp_path, [], 0, "feed-b.sqlite")

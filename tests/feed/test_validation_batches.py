@@ -2,7 +2,8 @@
 
 import pytest
 
-from livestage.feed import sources
+from livestage.feed.files.opening import open_source
+from livestage.feed.schema import Schema
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import HEADER, ValueModel, create_test_batcher, format_rows
 
@@ -11,10 +12,9 @@ def test_validation_omits_a_remainder_that_the_model_refuses(tmp_path, monkeypat
     def build_batches(row_count):
         (path := tmp_path / "a.csv").write_text(HEADER + format_rows(0, row_count))
         batcher = create_test_batcher(report=notices.append)
-        return batcher.build_validation_batches(sources.FileSource(path), 0.0, None)
+        return batcher.build_validation_batches(open_source(path, Schema(), batcher.notices), 0.0, None)
 
     notices = []
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
     monkeypatch.setattr(
         ValueModel, "build_batch", lambda _, frame: {"value": frame["value"].to_numpy().reshape(-1, 2)}
     )

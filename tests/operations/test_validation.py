@@ -12,11 +12,12 @@ import torch
 from msgspec.structs import replace
 
 from livestage.client import UnavailableError
-from livestage.feed.csv_reader.options import CsvOptions
+from livestage.feed.files.opening import open_source
 from livestage.feed.notices import Notices
-from livestage.feed.sources import open_source
+from livestage.feed.schema import Schema
 from livestage.forecasting.batcher import create_batcher
 from livestage.forecasting.model import TrafficForecaster
+from livestage.forecasting.proposal import propose_series
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
@@ -185,8 +186,9 @@ def write_series(path, values):
 
 
 def build_forecaster_batch(path, train_fraction):
-    batcher = create_batcher(FORECASTER_JOB, CsvOptions(), None, 0, Notices())
-    batches = list(map(decode_batch, batcher.build_validation_batches(open_source(path), train_fraction, 2)))
+    batcher = create_batcher(FORECASTER_JOB, None, 0, Notices())
+    source = open_source(path, Schema(), batcher.notices, propose_series)
+    batches = list(map(decode_batch, batcher.build_validation_batches(source, train_fraction, 2)))
     return {name: torch.tensor(numpy.concatenate([batch[name] for batch in batches])) for name in batches[0]}
 
 

@@ -201,6 +201,8 @@ class Migration:
         self._sequence = submitter.progress.last_sequence
         self._is_series = isinstance(batcher, SeriesBatcher)
         self._table = PositionTable()
+        self._removed_files: list[LoggedFile] = []
+        self._has_misread_times = False
 
     def run(self, log: ReadLog | None) -> None:
         """The state changes only if it succeeds, and a crash only repeats it."""
@@ -283,6 +285,11 @@ class Migration:
         schema = self._source.schema
         self._convert_files(log)
         stored = log.checkpoint["batcher_state"][1] if log.checkpoint else []
+        if self._has_misread_times:
+            batcher.notices.report_once(
+                "the earlier release misread the times, so its observations are dropped"
+            )
+            stored = []
         for key, role, id_names, _, *arrays in stored["observations"] if isinstance(stored, dict) else stored:
             times, values = (np.frombuffer(b64decode(array), np.float64) for array in arrays[:2])
             *cells, column = key
@@ -298,7 +305,6 @@ class Migration:
 
     def _convert_files(self, log: ReadLog) -> None:
         """Set the position of each file that exists."""
-        self._removed_files: list[LoggedFile] = []
         if isinstance(source := self._source, PipeSource):
             present = [file for file in log.files if not file.is_removed()][-1:]
             is_repeated = present and not source.options.declarations.is_new(source.name)
@@ -415,8 +421,15 @@ class Migration:
     def _continue_file(self, logged: LoggedFile, file: ListedFile) -> None:
         count, partition = logged.submitted_count + self._count_recovered_rows(logged.anchor, file), ""
         for chunk in ChunkQueue(self._read_file(file)).take_rows(max(0, count)):
+            if not partition and logged.position:
+                self._compare_first_time(logged.position[3][1], chunk.rows)
             partition = partition or create_partition(get_key(int(chunk.digests[0])), self._table.positions)
             self._add_submitted_chunk(replace(chunk, partition=partition))
+
+    def _compare_first_time(self, checksums: list[int], rows: Rows) -> None:
+        """`checksums` are those of the file's first row. Early releases misread some zones."""
+        dates = [array for array in self._get_columns(rows[:1]).values() if array.dtype.kind == "M"]
+        self._has_misread_times |= any(zlib.crc32(array.tobytes()) not in checksums for array in dates)
 
     def _count_recovered_rows(self, anchor: list[Any] | None, file: ListedFile) -> int:
         """Return how many more rows the bytes before `anchor` have now. Totals once counted as rows."""

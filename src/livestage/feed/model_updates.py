@@ -79,17 +79,17 @@ class ModelTracker:
         return f"{self._manifest.job_id}/{self._manifest.revision or 0}"
 
     def refresh_model(self, timeout_s: float) -> bool:
-        """Return whether the model was replaced. Raises `ModelCodeError` if the code has changed."""
+        """Return whether the job has a new revision. Raises `ModelCodeError` if the code has changed."""
         earlier, current = self._manifest, self._get_manifest(timeout_s)
         if (current.revision or 0) <= (earlier.revision or 0):
             return False
         check_model_code(current, earlier)
         self._manifest, job = current, current.config
-        if is_changed := (job.model, job.options) != (earlier.config.model, earlier.config.options):
+        if (job.model, job.options) != (earlier.config.model, earlier.config.options):
             with _blame_model_code(current):
                 updated = self._create_batcher(job)
             if type(updated) is not type(self._batcher):
                 raise ModelCodeError(f"revision {current.revision} has another kind of model, {job.model!r}")
             self._batcher.copy_model(updated)
             self._batcher.notices.report_once(f"the next batches are those of revision {current.revision}")
-        return is_changed
+        return True

@@ -55,7 +55,7 @@ class Submitter:
         self.resumed_cursor = response.cursor
         """`None` without an earlier batch, or if that is from a release without cursors."""
         self.refresh_model: Callable[[float], bool] = lambda _: False
-        """Precedes each attempt at a new batch. Takes a timeout, and returns whether the model changed."""
+        """Precedes each attempt at a new batch. Takes a timeout, and returns whether the job was updated."""
         self._report = report
         self._receiver = receiver
         self._period_s = period_s

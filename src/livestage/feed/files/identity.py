@@ -14,13 +14,12 @@ import glob
 import itertools
 from collections.abc import Callable, Collection, Mapping, MutableMapping
 from dataclasses import dataclass, field
-from posixpath import basename
 from typing import NamedTuple
 
 from msgspec import Struct
 
 from livestage.feed.files.access import Signature
-from livestage.feed.files.names import Rotations, remove_compression_suffix
+from livestage.feed.files.names import Rotations, get_unrotated_base, remove_compression_suffix
 from livestage.feed.source import Position, SourceChangedError
 
 _KEY_LENGTH = 16
@@ -135,11 +134,14 @@ class Identifier:
         self._earlier_names: dict[str, list[str]] = {}
         for name, record in self._records.items():
             self._earlier_names.setdefault(record.partition, []).append(name)
+        self._names = names
         self.rotations = Rotations([*names, *self._records])
         self._holders: dict[str, list[str]] = {}
 
     def list_offsets(self, key: str) -> set[int]:
-        return {self._positions[item].offset for item in self._partitions.get(key, ()) if item in self._positions}
+        return {
+            self._positions[item].offset for item in self._partitions.get(key, ()) if item in self._positions
+        }
 
     def has_holder(self, partition: str) -> bool:
         return partition in self._holders
@@ -152,20 +154,30 @@ class Identifier:
             self._heads[partition] = head.digest
 
     def add_holders(self, probes: Mapping[str, Probe]) -> None:
-        """Register the files that continue a partition, first those that have kept their name."""
-        for is_name_kept in (True, False):
-            for name, probe in probes.items():
+        """Register the files that continue a partition: by their time, then by their name, then the rest."""
+        tests: list[Callable[[str, Probe, str], bool]] = [
+            lambda _, probe, partition: self._has_time(probe, partition),
+            lambda name, _, partition: self._had_partition(name, partition),
+            lambda *_: True,
+        ]
+        remaining = dict(probes)
+        for is_preferred in tests:
+            for name, probe in list(remaining.items()):
                 partition = self.find_match(name, probe)
-                if partition is not None and self._had_partition(name, partition) == is_name_kept:
-                    self.add_holder(name, partition, probe.head if is_name_kept else None)
+                if partition is not None and is_preferred(name, probe, partition):
+                    self.add_holder(
+                        name, partition, probe.head if self._had_partition(name, partition) else None
+                    )
+                    del remaining[name]
 
     def find_match(self, name: str, probe: Probe) -> str | None:
-        """Of several, prefer a partition that no other file has, then the longest, then the name's."""
+        """Of several, prefer a partition that no other file has, and then the longest."""
         return max(
             (item for item in self._list_candidates(name, probe) if self._has_rows(probe, item)),
             key=lambda item: (
                 self._holders.get(item, [name])[0] == name,
                 self._positions[item].offset,
+                self._has_time(probe, item),
                 self._had_partition(name, item),
                 self._is_related(name, item),
             ),
@@ -192,18 +204,29 @@ class Identifier:
                 return Decision(partition)
         if candidates:
             partition = max(reversed(candidates), key=lambda item: self._had_partition(name, item))
-            change = "lacks some of" if self._is_shorter(probe, partition) else "starts like, but differs from,"
-            return self._resolve_doubt(name, probe, partition, f"{name} {change} {self._describe_rows(partition)}")
+            change = (
+                "lacks some of" if self._is_shorter(probe, partition) else "starts like, but differs from,"
+            )
+            return self._resolve_doubt(
+                name, probe, partition, f"{name} {change} {self._describe_rows(partition)}"
+            )
         if (replaced := self._find_replaced_partition(name)) is not None:
             change = f"{name} does not start with {self._describe_rows(replaced)}, and no other file does"
             return self._resolve_doubt(name, probe, replaced, change)
+        last = next(reversed(self._partitions.get(probe.key, {})), "")
+        if self._rules.is_strict and last in self._positions and self._has_rows(probe, last):
+            self._report(f"{name} starts with {self._describe_rows(last)}, and is read as other data")
         return self._create_decision(probe)
 
     def _identify_successor(self, name: str, probe: Probe, partition: str) -> Decision:
         """The file is the only one with the partition's rows."""
-        is_related = self._is_related(name, partition)
-        was_listed = partition in self._earlier_names or partition in self._unseen_partitions
-        if self._rules.is_strict and not (was_listed or (is_related and self._heads.get(partition) != 0)):
+        is_related, earlier_names = self._is_related(name, partition), self._earlier_names.get(partition, [])
+        is_explained = bool(earlier_names) or partition in self._unseen_partitions
+        if self._heads.get(partition) != 0:
+            is_explained |= is_related
+        elif not (self.rotations.is_rotated(name) or self._has_time(probe, partition)):
+            is_explained &= not all(map(self.rotations.is_rotated, earlier_names))
+        if self._rules.is_strict and not is_explained:
             change = f"{name} starts with {self._describe_rows(partition)}, which was removed"
             return self._resolve_doubt(name, probe, partition, change, Decision(partition))
         if not is_related:
@@ -253,8 +276,8 @@ class Identifier:
         pattern = glob.escape(name)
         raise (CopyInDoubtError if is_copy else SourceChangedError)(
             change,
-            f"Restore or remove the file, or pass --continue-file {pattern} to skip its first {count} rows, or "
-            f"--new-file {pattern} to feed all its rows",
+            f"Restore or remove the file, or pass --continue-file {pattern} to skip its first {count} rows, "
+            f"or --new-file {pattern} to feed all its rows",
         )
 
     def _create_decision(self, probe: Probe) -> Decision:
@@ -263,7 +286,9 @@ class Identifier:
     def _list_candidates(self, name: str, probe: Probe) -> list[str]:
         """Return the partitions with the file's first row that neither the head nor the name excludes."""
         partitions = (item for item in self._partitions.get(probe.key, ()) if item in self._positions)
-        return [item for item in partitions if self._fits_head(probe, item) and self._fits_name(name, probe, item)]
+        return [
+            item for item in partitions if self._fits_head(probe, item) and self._fits_name(name, probe, item)
+        ]
 
     def _fits_head(self, probe: Probe, partition: str) -> bool:
         head = self._heads.get(partition)
@@ -285,10 +310,14 @@ class Identifier:
             return is_same_stem or (holders[0] == name and self._is_related(name, partition))
         if self._heads.get(partition) != 0 or self._is_related(name, partition):
             return True
-        # A renaming keeps the time of a file that has not grown.
-        times = [self._records[earlier_name].modification_time_ns for earlier_name in earlier_names]
+        # A renaming keeps the time of a file that has not grown, except in a mirror that shifts all names.
+        is_renamed = self._has_time(probe, partition) or any(map(self._names.__contains__, earlier_names))
         has_grown = probe.end is None or probe.end.offset > offset
-        return bool(times) and holders[0] == name and (has_grown or probe.modification_time_ns in times)
+        return bool(earlier_names) and holders[0] == name and (has_grown or is_renamed)
+
+    def _has_time(self, probe: Probe, partition: str) -> bool:
+        records = (self._records[name] for name in self._earlier_names.get(partition, ()))
+        return any(record.modification_time_ns == probe.modification_time_ns for record in records)
 
     def _has_rows(self, probe: Probe, partition: str) -> bool:
         position = self._positions[partition]
@@ -302,20 +331,19 @@ class Identifier:
 
     def _is_related(self, name: str, partition: str) -> bool:
         """Whether rotation, compression or a move to another directory explains `name`."""
-        current_name = self.rotations.get_current_name(name)
-        for other in (self._positions[partition].name, *self._earlier_names.get(partition, ())):
-            other_name = self.rotations.get_current_name(other)
-            is_moved = self._rules.is_strict and self._heads.get(partition) != 0
-            if current_name == other_name or (is_moved and basename(current_name) == basename(other_name)):
-                return True
-        return False
+        has_head = self._rules.is_strict and self._heads.get(partition) != 0
+        get_origin = get_unrotated_base if has_head else self.rotations.get_current_name
+        names = (self._positions[partition].name, *self._earlier_names.get(partition, ()))
+        return get_origin(name) in map(get_origin, names)
 
     def _find_replaced_partition(self, name: str) -> str | None:
         """Return one whose rows no file has, if its file may have become `name`."""
         current_name = self.rotations.get_current_name(name)
         for earlier_name in (name, remove_compression_suffix(name), f"{name}.gz", current_name):
             record = self._records.get(earlier_name)
-            is_missing = record and record.partition in self._positions and record.partition not in self._holders
+            is_missing = (
+                record and record.partition in self._positions and record.partition not in self._holders
+            )
             if record and is_missing and not record.is_link:
                 return record.partition
         return None

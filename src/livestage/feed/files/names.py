@@ -36,6 +36,13 @@ def remove_rotation_suffix(name: str) -> str:
     return name[: match.start(1)] if match and match[1] else remove_compression_suffix(name)
 
 
+def get_unrotated_base(name: str) -> str:
+    """Return what the names of a file and of its parts in any directory have in common."""
+    return re.sub(
+        r"(?i)(\.\d+|-[-\d]{8,})+(?=\.[ct]sv$)", "", posixpath.basename(remove_rotation_suffix(name))
+    )
+
+
 class Rotations:
     """Assigns each rotated part to the current file with its name in the nearest directory.
 

@@ -25,9 +25,9 @@ from livestage.feed.files.names import (
     Rotations,
     is_compressed,
     remove_compression_suffix,
+    remove_rotation_suffix,
 )
 from livestage.feed.files.scanner import FileScanner, skip_rows
-from livestage.feed.files.names import remove_rotation_suffix
 from livestage.feed.proposer.proposal import SampleFile
 from livestage.feed.schema import SchemaError, UnknownHeaderError
 from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
@@ -96,7 +96,9 @@ class Scan:
             positions,
             files,
             history.declarations,
-            IdentityRules(source.options.is_strict(), source.schema.identity == "path", source.options.should_follow),
+            IdentityRules(
+                source.options.is_strict(), source.schema.identity == "path", source.options.should_follow
+            ),
             source.notices.report_once,
         )
         self._rotations = self._identifier.rotations
@@ -112,7 +114,9 @@ class Scan:
         for current_name, names in self._groups.items():
             header = record.header if (record := self._records.get(current_name)) else None
             for name in names:
-                own = self._records.get(name) if remove_rotation_suffix(name) == name != current_name else None
+                own = (
+                    self._records.get(name) if remove_rotation_suffix(name) == name != current_name else None
+                )
                 self._default_headers[name] = own.header if own else header
                 self._inspect_file(name)
                 header = self._headers.get(name) or header
@@ -250,7 +254,9 @@ class Scan:
         is_stable = item.is_verified and file.signature.change_time_ns < self._stable_time_ns
         item.signature = file.signature if is_stable else None
         if scanner.has_partial_line():
-            self._source.notices.report_names("waiting for the rest of", [name] * (is_stable or not self._source.options.should_follow))
+            self._source.notices.report_names(
+                "waiting for the rest of", [name] * (is_stable or not self._source.options.should_follow)
+            )
         else:
             self._records[name] = structs.replace(record, end=scanner.position, signature=item.signature)
         if self._source.options.should_follow and not scanner.has_ended:
@@ -265,8 +271,8 @@ class Scan:
         if is_cut and (error or (probe and not self._identifier.find_match(name, probe))):
             raise SourceChangedError(
                 f"{self._cut_names[name]} ends within a row, and {name} does not start with its header",
-                f"Join both parts of the row in the first file, or delete the second and pass --new-file {name}. "
-                "If the row is complete, add a line terminator",
+                f"Join both parts of the row in the first file, or delete the second and pass --new-file "
+                f"{name}. If the row is complete, add a line terminator",
             )
         if error is not None:
             raise error

@@ -1,0 +1,55 @@
+"""A user's own `Source` gets exactly-once submission from its positions alone."""
+
+import contextlib
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from livestage.feed.producer import create_stream
+from livestage.feed.rows import Rows
+from livestage.feed.schema import Schema
+from livestage.feed.source import Chunk, Position
+from livestage.feed.state import FeedState
+from livestage.feed.stream import ResumeOptions
+from livestage.feed.submission import Submitter
+from tests.feed.receivers import CrashError, FakeCluster, create_test_batcher
+
+
+class TopicSource:
+    """Each partition is a list of values, whose offsets have gaps."""
+
+    name, schema = "topic", Schema()
+
+    def __init__(self, partitions):
+        self._partitions = partitions
+
+    def prepare_schema(self):
+        pass
+
+    def check_partitions(self, submitted, read):
+        return dict.fromkeys(self._partitions, True)
+
+    def read_chunks(self, positions):
+        for partition, values in self._partitions.items():
+            start = positions.get(partition, Position())
+            offsets = 3 * np.arange(1, len(values) + 1)
+            if (is_new := offsets > start.offset).any():
+                rows = Rows(self.name, offsets[is_new], pa.table({"value": np.array(values, float)[is_new]}))
+                yield Chunk(partition, start, rows, offsets[is_new], np.zeros(len(rows), np.uint64))
+
+
+@pytest.mark.parametrize("has_state_file", [False, True])
+def test_partitions_with_offsets_are_fed_once_through_crashes(tmp_path, has_state_file):
+    cluster, partitions = FakeCluster(0.15), {"0": [], "1": [], "2": []}
+    for start in range(0, 200, 10):
+        partitions[str(start % 3)] += range(start, start + 10)
+        cluster.crash_probability *= start < 190
+        path = tmp_path / "a.sqlite" if has_state_file else None
+        with FeedState(path) as state, contextlib.suppress(CrashError):
+            submitter = Submitter(cluster, "test", print)
+            stream = create_stream(
+                TopicSource(partitions), create_test_batcher(), submitter, state, ResumeOptions()
+            )
+            stream.run(submitter.resumed_cursor)
+    assert sorted(cluster.list_values()) == list(range(200))
