@@ -6,10 +6,11 @@ from datetime import date, datetime, timedelta
 import numpy as np
 import pytest
 
-from livestage.feed.schema_options import merge_schemas
-from livestage.feed.schema import decode_schema, (
+from livestage.feed.schema import (
     SchemaError,
+    decode_schema,
 )
+from livestage.feed.schema_options import merge_schemas
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.proposal import propose_series
 from livestage.protocol.errors import InvalidInputError

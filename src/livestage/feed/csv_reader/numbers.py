@@ -92,14 +92,14 @@ def list_readings(number: str, decimal: str | None, delimiter: str | None) -> di
 def parse_numbers(
     cells: pa.Array, decimal: str | None, delimiter: str | None, missing_cells: Sequence[str] = ()
 ) -> Numbers:
-    has_point = decimal == "." or (decimal is None and delimiter == ",")
+    mark = decimal or ("." if delimiter == "," else None)
     is_absent = np.zeros(len(cells), bool)
-    is_plain = match_cells(cells, FLOAT if has_point else INTEGER)
+    is_plain = match_cells(cells, FLOAT.replace(r"\.", f"[{mark}]") if mark else INTEGER)
     if missing_cells or not is_plain.all():
         is_absent = mark_missing(cells, missing_cells)
         is_plain = is_plain & ~is_absent
     values, units = np.full(len(cells), np.nan), None
-    values[is_plain] = to_numpy(cells.filter(is_plain).cast(pa.float64()))
+    values[is_plain] = to_numpy(pc.replace_substring(cells.filter(is_plain), ",", ".").cast(pa.float64()))
     if (is_other := ~(is_plain | is_absent)).any():
         encoded = cells.filter(is_other).dictionary_encode()
         results = [_parse_quantity(cell, decimal, delimiter) for cell in encoded.dictionary.to_pylist()]

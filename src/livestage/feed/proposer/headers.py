@@ -168,7 +168,7 @@ def _list_tables(lines: list[_Line]) -> list[_Table]:
         # A wide table may have numbers as titles.
         for index, line in enumerate(rows[:-1]):
             is_row = bool(tables) and len(tables[-1].header.cells) == len(line.cells)
-            is_named = any(map(_is_time_name, line.cells)) and len(tables) > count and not index
+            is_named = not index and len(tables) > count and any(map(_is_time_name, line.cells))
             if (is_named or not is_row) and _is_header_of(line, rows[index + 1 :]):
                 if len(tables) > count:
                     tables[-1] = tables[-1]._replace(rows=rows[:index])

@@ -233,11 +233,13 @@ def _convert_sample(sample: LayoutSample, schema: Schema) -> Iterator[SampleRows
         rows = converter.create_rows()
         if 2 * len(rows) < len(item.table.records) and schema.on_invalid == "stop":
             converter.check_rows()
-        cells = table = rows.table
+        cells = rows.table
+        columns = dict(zip(cells.column_names, cells.columns, strict=True))
         for name in value_names if not rows.is_time_table else ():
-            parsed = numbers.parse_numbers(
-                cells[name].combine_chunks(), layout.decimal, layout.delimiter, schema.missing
-            )
-            table = table.set_column(table.column_names.index(name), name, pa.array(parsed.values))
+            texts = columns[name].combine_chunks()
+            columns[name] = numbers.parse_numbers(
+                texts, layout.decimal, layout.delimiter, schema.missing
+            ).values
+        table = pa.table(columns)
         if len(rows):
             yield SampleRows(replace(rows, table=table, stem=item.file.stem), cells, item.table.titles)

@@ -1,10 +1,12 @@
 """Reads the starts of a source's files, and groups their records by header."""
 
 import codecs
+import itertools
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +19,7 @@ from livestage.feed.csv_reader import headers
 from livestage.feed.csv_reader.dates import is_date
 from livestage.feed.csv_reader.numbers import FLOAT, is_number, mark_missing, split_quantity
 from livestage.feed.csv_reader.reader import CsvReader, Table
-from livestage.feed.csv_reader.records import TextDecoder, match_cells
+from livestage.feed.csv_reader.records import Mask, TextDecoder, match_cells
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.headers import FoundHeader, find_header
 from livestage.feed.schema import (
@@ -62,19 +64,31 @@ class LayoutSample:
     layout: Layout
     missing_cells: tuple[str, ...]
     tables: list[SampleTable] = field(default_factory=list)
+    _cells: dict[str, pa.Array] = field(default_factory=dict)
     _kinds: dict[str, Counter[str]] = field(default_factory=dict)
 
-    def list_columns(self, name: str) -> list[pa.Array]:
-        """Return the cells of each table. Those of a comment, and missing ones, are empty."""
-        columns = []
-        for records in (item.table.records for item in self.tables):
-            cells = records.get_column(self.layout.names.index(name))
-            is_empty = mark_missing(cells, self.missing_cells) | match_cells(records.texts, r"^\s*(# |```)")
-            columns.append(pc.if_else(is_empty, "", cells))
-        return columns
+    @cached_property
+    def texts(self) -> pa.Array:
+        """Of the records of all tables."""
+        return pa.concat_arrays([item.table.records.texts for item in self.tables])
+
+    @cached_property
+    def _is_comment(self) -> Mask:
+        return match_cells(self.texts, r"^\s*(# |```)")
 
     def get_cells(self, name: str) -> pa.Array:
-        return pa.concat_arrays(self.list_columns(name))
+        """Return the cells of all tables. Those of a comment, and missing ones, are empty."""
+        if name not in self._cells:
+            index = self.layout.names.index(name)
+            cells = pa.concat_arrays([item.table.records.get_column(index) for item in self.tables])
+            is_empty = mark_missing(cells, self.missing_cells) | self._is_comment
+            self._cells[name] = pc.if_else(is_empty, "", cells)
+        return self._cells[name]
+
+    def list_columns(self, name: str) -> list[pa.Array]:
+        """Return `get_cells` for each table."""
+        offsets = itertools.accumulate((len(item.table.records) for item in self.tables), initial=0)
+        return [self.get_cells(name)[start:stop] for start, stop in itertools.pairwise(offsets)]
 
     def list_probes(self, name: str) -> list[str]:
         """Return distinct cells from all over the column, in their order, without labels of summaries."""

@@ -15,8 +15,7 @@ from livestage.feed.proposer.samples import LayoutSample
 def select_required_column(sample: LayoutSample, names: list[str]) -> str | None:
     """Return the first of `names` that only rows with a label leave empty."""
     labels, indices = _find_labels(sample)
-    texts = pa.concat_arrays([item.table.records.texts for item in sample.tables])
-    is_label = match_cells(labels, SUMMARY_LABEL) | match_cells(texts, TOTAL_CELL)
+    is_label = match_cells(labels, SUMMARY_LABEL) | match_cells(sample.texts, TOTAL_CELL)
     for name in names:
         is_empty = match_cells(sample.get_cells(name), "^$")
         is_other = (indices != sample.layout.names.index(name)).any() or TIME_NAME.fullmatch(name)
