@@ -14,7 +14,14 @@ from msgspec import Struct, structs
 from livestage.feed.column_names import is_influx_header, normalize_titles
 from livestage.feed.csv_reader import headers
 from livestage.feed.csv_reader.conversion import TableConverter
-from livestage.feed.csv_reader.records import Records, TextDecoder, match_cells, split_records, to_numpy
+from livestage.feed.csv_reader.records import (
+    DecoderState,
+    Records,
+    TextDecoder,
+    match_cells,
+    split_records,
+    to_numpy,
+)
 from livestage.feed.notices import Notices
 from livestage.feed.rows import RejectedRow, Rows
 from livestage.feed.schema import Layout, Schema, SchemaError, UnknownHeaderError
@@ -23,7 +30,7 @@ from livestage.feed.schema import Layout, Schema, SchemaError, UnknownHeaderErro
 class ReaderState(Struct, frozen=True):
     """Continues a file after the bytes that were passed to `read_rows`. It is encodable with msgspec."""
 
-    decoder_state: tuple[bytes, int] | None = None
+    decoder_state: DecoderState | None = None
     text: str = ""
     """Decoded, and not yet converted."""
     line_count: int = 0
@@ -66,9 +73,7 @@ class CsvReader:
         self._state = state or ReaderState()
         self._layouts = list(map(schema.resolve_layout, schema.layouts))
         self._max_header_line = max((layout.header_line or 0 for layout in self._layouts), default=0)
-        self._decoder = TextDecoder(source_name, schema.encoding)
-        if self._state.decoder_state is not None:
-            self._decoder.setstate(self._state.decoder_state)
+        self._decoder = TextDecoder(source_name, schema.encoding, self._state.decoder_state)
 
     @property
     def header(self) -> tuple[str, ...] | None:
@@ -101,7 +106,7 @@ class CsvReader:
             raise SchemaError(f"{location}: a quoted cell has no closing quote")
 
     def get_state(self) -> ReaderState:
-        return structs.replace(self._state, decoder_state=self._decoder.getstate())
+        return structs.replace(self._state, decoder_state=self._decoder.get_state())
 
     def has_partial_line(self) -> bool:
         """Whether an unterminated line or an open quote waits for more bytes."""

@@ -17,6 +17,7 @@ from livestage.feed.schema import SchemaError, format_setting
 MAX_RECORD_CHARACTERS = 1 << 20
 
 Mask = NDArray[np.bool_]
+DecoderState = tuple[bytes, int, bool]
 
 csv.field_size_limit(max(csv.field_size_limit(), MAX_RECORD_CHARACTERS))
 
@@ -68,14 +69,22 @@ class SplitText(NamedTuple):
     """An unterminated line, or the lines from an open quote on."""
 
 
-class TextDecoder(io.IncrementalNewlineDecoder):
-    def __init__(self, source_name: str, encoding: str) -> None:
-        super().__init__(codecs.getincrementaldecoder(encoding)(), translate=True)
+class TextDecoder:
+    """Translates all line terminators. A carriage return ends its line without waiting for the next byte."""
+
+    def __init__(self, source_name: str, encoding: str, state: DecoderState | None = None) -> None:
         self._source_name, self._encoding = source_name, encoding
+        self._decoder, self._is_after_return = codecs.getincrementaldecoder(encoding)(), False
+        if state is not None:
+            self._decoder.setstate(state[:2])
+            self._is_after_return = state[2]
+
+    def get_state(self) -> DecoderState:
+        return (*self._decoder.getstate(), self._is_after_return)
 
     def decode_bytes(self, data: bytes, is_end: bool) -> str:
         try:
-            return self.decode(data, is_end)
+            text = self._decoder.decode(data, is_end)
         except UnicodeError as error:
             raise SchemaError(
                 f"{self._source_name} is not {self._encoding} text ({error}). A compressed file needs the "
@@ -83,6 +92,9 @@ class TextDecoder(io.IncrementalNewlineDecoder):
                 format_setting("encoding", "cp1252"),
                 format_setting("encoding", "utf-16"),
             ) from error
+        start = int(self._is_after_return and text.startswith("\n"))
+        self._is_after_return = text.endswith("\r") if text else self._is_after_return
+        return text[start:].replace("\r\n", "\n").replace("\r", "\n")
 
 
 def to_numpy(array: pa.Array) -> NDArray[Any]:
