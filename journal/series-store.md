@@ -13,7 +13,7 @@ each read. Eleven rows of the known issues were about ids, counters and series, 
   the new state has added, and the cursor's count plus the added rows after the cursor's time. Batches follow the larger one, so none is repeated.
 - **The store is two arrays**, with a segment for each series. One vectorized binary search finds repeats and insertion points, and only the points
   after a late row move. Appending is the case in which none moves.
-- **Ids are proposed once, from the sample. Everything else is checked when a series is laid on its grid**, which precedes every use. That replaced
+- **Ids are proposed once, from the sample. Collisions and roles are checked when a series is laid on its grid**, which precedes every use. That replaced
   the preview store and the lists of confirmed and wrapping series.
 - **A role belongs to a metric, and most of its series decide whether it is wrong.** A single series that contradicts it is named and omitted.
 
@@ -41,5 +41,7 @@ MEASURED
 - *The rows that a call adds are the rows to count.* A stream that starts with its newest row drops those before its 16,384 retained ones. After a lost
   state it adds them in larger slices, and would have counted more of them. A row now counts only if it is still retained after its call.
 - *A description such as `sysDescr` never divides series.* With it exempt, a replaced device's counter gave a spike of 10^12 that the old code refused.
+- *Ids need checking only in the sample, since merged series collide later.* Two that take turns evenly do not collide: they look like one series with half
+  the interval. So unused text keeps the role `attribute`, and the sample's check is repeated on the recent rows.
 - *The check of a gauge is cheap.* It looked for failed polls in a Python loop over decreases, and a gauge decreases in half of its rows. Loading CESNET
   took 16.9 s with the loop.

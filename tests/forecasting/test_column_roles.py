@@ -264,6 +264,55 @@ def test_attribute_whose_values_become_concurrent_stops_the_feed(tmp_path, delay
     assert len(cluster.batches) == 164
 
 
+@pytest.mark.parametrize(
+    "keys",
+    [{"id_columns": ("cell",)}, {"columns": {"poller": Role.IGNORE}}, {"columns": {"poller": Role.ID}}],
+    ids=str,
+)
+def test_text_that_starts_to_take_turns_stops_the_feed_until_it_has_a_role(tmp_path, keys):
+    pollers = np.where((INDICES >= 320) & (INDICES % 2 == 1), "south", "north")
+    cluster, table = FakeCluster(), create_table(cell="a", technology="LTE", poller=pollers, kbps=TRAFFIC)
+    feed_table(tmp_path, table[:320], cluster)
+    with pytest.raises(SchemaError, match=r"column 'poller' .* Otherwise pass --id-column cell\."):
+        feed_table(tmp_path, table[320:], cluster)
+    assert len(cluster.batches) == 75
+    feed_table(tmp_path, table[:0], cluster, **keys)
+    assert len(cluster.batches) == 139
+
+
+@pytest.mark.parametrize("delay_s", [3, 150])
+@pytest.mark.parametrize("role", [Role.ID, Role.VALUE])
+def test_number_that_becomes_an_id_stops_the_feed_until_it_has_a_role(tmp_path, delay_s, role):
+    cluster, first = FakeCluster(), create_table(host="a", lane=1, load=TRAFFIC)
+    feed_table(tmp_path, first[:100], cluster)
+    second = create_table("5min", delay_s, host="a", lane=2, load=5 * TRAFFIC)
+    with pytest.raises(SchemaError, match="column 'lane' is not read as an id"):
+        feed_table(tmp_path, merge_tables(first[100:200], second[100:200]), cluster)
+    assert len(cluster.batches) == 20
+    feed_table(tmp_path, first[:0], cluster, columns={"lane": role}, duplicates="mean")
+    assert len(cluster.batches) == 70
+
+
+@pytest.mark.parametrize("name", ["load", "packets"])
+def test_gauge_that_rises_in_its_first_rows_is_fed_as_a_gauge(tmp_path, name):
+    cluster, expected = FakeCluster(), FakeCluster()
+    table = create_table(**{name: INDICES * (160 - INDICES)})[:160]
+    feed_table(tmp_path, table, cluster)
+    feed_table(tmp_path / "b", table, expected, counter_columns=())
+    assert len(cluster.batches) == 35
+    assert cluster.list_tensors() == expected.list_tensors()
+
+
+@pytest.mark.parametrize("counter_columns", [("load",), ()])
+def test_later_series_that_only_rises_stops_the_feed_until_the_counters_are_stated(tmp_path, counter_columns):
+    cluster, table = FakeCluster(), create_table(host="a", load=TRAFFIC)[:40]
+    feed_table(tmp_path, table, cluster)
+    with pytest.raises(SchemaError, match="only rises"):
+        feed_table(tmp_path, create_table(host="b", load=TOTALS)[:40], cluster)
+    feed_table(tmp_path, table[:0], cluster, counter_columns=counter_columns)
+    assert len(cluster.batches) == 15
+
+
 def test_feed_that_starts_with_single_rows_gives_the_batches_of_stated_roles(tmp_path):
     table = merge_tables(
         *(create_table(device="m", band=f"B{n}", rx_bytes=n * TOTALS, users=TRAFFIC % n) for n in (3, 7))

@@ -46,6 +46,8 @@ class Role(enum.StrEnum):
 
     # For the forecaster:
     ID = enum.auto()
+    ATTRIBUTE = enum.auto()
+    """Text that is not used. The feed stops if it turns out to tell series apart."""
     VALUE = enum.auto()
     """Each metric of the column gets one of the following roles once it has enough observations."""
     GAUGE = enum.auto()

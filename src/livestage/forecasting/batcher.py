@@ -14,6 +14,7 @@ from livestage.feed.rows import Rows
 from livestage.feed.schema import VALUE_ROLES, Role, Schema
 from livestage.feed.source import Source
 from livestage.forecasting.dataset import SeriesDataset, read_series
+from livestage.forecasting.id_checks import IdMonitor
 from livestage.forecasting.options import FORECASTER_MODEL, get_forecaster_options
 from livestage.forecasting.series import FloatArray, Series
 from livestage.forecasting.series_keys import create_key
@@ -78,6 +79,7 @@ class WindowBatcher(SeriesBatcher):
         self.dataset = SeriesDataset(Schema(), notices, MAX_RETAINED_OBSERVATIONS)
         self._model_options = model_options
         self._seed = seed
+        self._monitor = IdMonitor()
         self._counts = RowCounts()
         self._batched_count = 0
         """The rows up to the end of the last batch."""
@@ -151,6 +153,7 @@ class WindowBatcher(SeriesBatcher):
         if rows is None:
             return
         assert rows.times is not None
+        self._monitor.check_rows(rows, schema)
         observations, row_indices = dataset.convert_rows(rows)
         is_unknown, expired_count = ~dataset.store.mark_stored(observations), dataset.store.expired_count
         observations, row_indices = observations.select(is_unknown), row_indices[is_unknown]
@@ -181,11 +184,14 @@ class WindowBatcher(SeriesBatcher):
 
     def can_keep_state(self, earlier: Schema, schema: Schema) -> bool:
         def describe_reading(item: Schema) -> Schema:
-            roles = {name: item.columns.get(name, Role.IGNORE) for name in earlier.columns}
             # The series of a column that is now ignored are retained, and not drawn.
+            roles = {name: item.columns.get(name, Role.IGNORE) for name in earlier.columns}
             roles = {
-                name: Role.VALUE if role is not Role.ID and earlier.columns[name] in VALUE_ROLES else role
+                name: Role.VALUE
+                if role in VALUE_ROLES or earlier.columns[name] in VALUE_ROLES
+                else Role.IGNORE
                 for name, role in roles.items()
+                if role is not Role.ID
             }
             layouts = item.layouts[: len(earlier.layouts)]
             neutral = {key: getattr(earlier, key) for key in _KEYS_WITHOUT_EFFECT_ON_STATE}

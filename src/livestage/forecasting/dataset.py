@@ -15,6 +15,7 @@ from livestage.feed.rows import Rows
 from livestage.feed.schema import VALUE_ROLES, Role, Schema, normalize_name
 from livestage.feed.source import Source, iterate_all_rows
 from livestage.forecasting import collisions
+from livestage.forecasting.id_checks import IdMonitor
 from livestage.forecasting.metrics import MetricRoles, get_role_key, get_stated_role
 from livestage.forecasting.series import (
     COUNTER_ROLES,
@@ -78,9 +79,6 @@ class SeriesDataset:
         result = self.index.convert_rows(rows, self.schema)
         self.store.reserve_series(len(self.index.encoded_keys))
         return result
-
-    def add_rows(self, rows: Rows) -> None:
-        self.add_observations(self.convert_rows(rows)[0])
 
     def add_observations(self, observations: Observations) -> Mask:
         """See `SeriesStore.add_observations`."""
@@ -252,8 +250,10 @@ def read_series(source: Source, notices: Notices) -> list[Series]:
     """Return the series of `source` that are long enough to train on."""
     parts = list(iterate_all_rows(source))
     dataset = SeriesDataset(source.schema, notices)
+    monitor = IdMonitor()
     for rows in parts:
-        dataset.add_rows(rows)
+        monitor.check_rows(rows, source.schema)
+        dataset.add_observations(dataset.convert_rows(rows)[0])
     return dataset.list_series(source.name, parts)
 
 

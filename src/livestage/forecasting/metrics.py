@@ -10,7 +10,7 @@ from collections.abc import Callable
 import numpy as np
 
 from livestage.feed.notices import Notices
-from livestage.feed.schema import Role, Schema, SchemaError, format_setting, normalize_name
+from livestage.feed.schema import VALUE_ROLES, Role, Schema, SchemaError, format_setting, normalize_name
 from livestage.forecasting import counters, trends
 from livestage.forecasting.series import COUNTER_ROLES, MIN_CONFLICT_COUNT
 from livestage.forecasting.series_keys import SeriesIndex, SeriesKey
@@ -50,7 +50,10 @@ class MetricRoles:
         keys = {role_key: self._index.get_key(members[0]) for role_key, members in self.members.items()}
         open_keys = [role_key for role_key in keys if get_stated_role(keys[role_key], schema) is Role.VALUE]
         for role_key in sorted(open_keys, key=self._count_changes, reverse=True):
-            self._decide_role(keys[role_key], schema)
+            if self._decide_role(keys[role_key], schema) is Role.GAUGE and schema.counter_columns is None:
+                samples = list(map(self._get_sample, self._select_members(role_key)))
+                if trends.rises_only_at_first(_get_metric(keys[role_key]), samples):
+                    self.decided[role_key] = Role.RISING_GAUGE
         for series_index in (index for role_key in open_keys for index in self._select_members(role_key)):
             self.get_checked_role(series_index, schema)
 
@@ -183,8 +186,8 @@ def get_role_key(key: SeriesKey) -> str:
 
 def get_stated_role(key: SeriesKey, schema: Schema) -> Role:
     role = schema.columns.get(key.column, Role.IGNORE)
-    if not schema.metrics or role is Role.IGNORE:
-        return role
+    if not schema.metrics or role not in VALUE_ROLES:
+        return role if role in VALUE_ROLES else Role.IGNORE
     names = [metric, *metric.split("/")] if (metric := key.get_metric()) else map(normalize_name, key.cells)
     return next((schema.metrics[name] for name in names if name in schema.metrics), role)
 

@@ -15,6 +15,7 @@ from livestage.forecasting.counters import (
     mark_failed_polls,
 )
 from livestage.forecasting.series import FloatArray
+from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 
 MIN_INCREASE_COUNT = 12
 MIN_CHANGE_COUNT = 3
@@ -101,6 +102,20 @@ def find_contradiction(metric: str, role: Role, sample: Sample) -> str | None:
     if trend is Trend.RISING and (_matches_name(_FLOW_NAME, metric) or _has_varying_increases(times, values)):
         return "only rises"
     return None
+
+
+def rises_only_at_first(metric: str, samples: Sequence[Sample]) -> bool:
+    """Whether all `samples` are gauges, although one only rises in its first rows, as a stream sees it."""
+
+    def select_rise(sample: Sample) -> Sample:
+        decreases = np.append(np.flatnonzero(np.diff(sample.values) < 0), len(sample.values))
+        stop = decreases[:MIN_CHANGE_COUNT].max() + 1
+        return Sample(sample.times[:stop], sample.values[:stop])
+
+    rises = (item for item in map(select_rise, samples) if len(item.values) >= MIN_OBSERVATION_COUNT)
+    return any(find_contradiction(metric, Role.GAUGE, item) for item in rises) and not any(
+        find_contradiction(metric, Role.GAUGE, sample) for sample in samples
+    )
 
 
 def classify_trend(times: FloatArray, values: FloatArray) -> Trend:

@@ -17,7 +17,7 @@ from livestage.feed.notices import Notices
 from livestage.feed.rows import RejectedRow, Rows
 from livestage.feed.schema import INDEX_FORMAT, Layout, Role, Schema, SchemaError, format_setting
 
-TEXT_ROLES = (Role.TEXT, Role.ID)
+TEXT_ROLES = (Role.TEXT, Role.ID, Role.ATTRIBUTE)
 SKIP_INVALID = format_setting("on_invalid", "skip")
 
 

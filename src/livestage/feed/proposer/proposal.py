@@ -191,7 +191,7 @@ def _propose_series_layout(sample: LayoutSample, schema: Schema, is_new: bool) -
 def _has_values(sample: LayoutSample, name: str, schema: Schema, roles: dict[str, Role]) -> bool:
     """Whether the column `name` is read as numbers, in which words are gaps."""
     if name in roles:
-        return roles[name] not in (Role.ID, Role.IGNORE)
+        return roles[name] not in (Role.ID, Role.ATTRIBUTE, Role.IGNORE)
     if name in (schema.value_columns or ()) or (name == "value" and is_influx_header(sample.layout.header)):
         return True
     kinds = sample.count_kinds(name)
