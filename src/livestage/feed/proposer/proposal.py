@@ -191,7 +191,7 @@ def _propose_series_layout(sample: LayoutSample, schema: Schema, is_new: bool) -
 def _has_values(sample: LayoutSample, name: str, schema: Schema, roles: dict[str, Role]) -> bool:
     """Whether the column `name` is read as numbers, in which words are gaps."""
     if name in roles:
-        return roles[name] not in (Role.ID, Role.IGNORE)
+        return roles[name] not in (Role.ID, Role.ATTRIBUTE, Role.IGNORE)
     if name in (schema.value_columns or ()) or (name == "value" and is_influx_header(sample.layout.header)):
         return True
     kinds = sample.count_kinds(name)
@@ -233,11 +233,13 @@ def _convert_sample(sample: LayoutSample, schema: Schema) -> Iterator[SampleRows
         rows = converter.create_rows()
         if 2 * len(rows) < len(item.table.records) and schema.on_invalid == "stop":
             converter.check_rows()
-        cells = table = rows.table
+        cells = rows.table
+        columns = dict(zip(cells.column_names, cells.columns, strict=True))
         for name in value_names if not rows.is_time_table else ():
-            parsed = numbers.parse_numbers(
-                cells[name].combine_chunks(), layout.decimal, layout.delimiter, schema.missing
-            )
-            table = table.set_column(table.column_names.index(name), name, pa.array(parsed.values))
+            texts = columns[name].combine_chunks()
+            columns[name] = numbers.parse_numbers(
+                texts, layout.decimal, layout.delimiter, schema.missing
+            ).values
+        table = pa.table(columns)
         if len(rows):
             yield SampleRows(replace(rows, table=table, stem=item.file.stem), cells, item.table.titles)
