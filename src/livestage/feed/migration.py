@@ -412,7 +412,8 @@ class Migration:
         """Return the columns as the earlier releases had them, if they read the same values."""
         columns = {name: rows.table[name].to_numpy() for name in rows.table.column_names}
         if rows.times is not None:
-            layout = self._source.schema.resolve_layout(self._source.schema.layouts[0])
+            layouts = list(map(self._source.schema.resolve_layout, self._source.schema.layouts))
+            layout = next(item for item in layouts if columns.keys() <= set(item.names))
             is_number = set(layout.time_formats or ()) <= NUMERIC_FORMATS.keys()
             times = rows.times if is_number else (rows.times * 1e6).round().astype("datetime64[us]")
             columns[layout.time_column or ""] = times

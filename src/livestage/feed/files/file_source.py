@@ -52,6 +52,7 @@ class FileSource(CsvInput):
             scan = Scan(self, self._list_files(), positions, self._history, ())
             interval_s = min(max(POLL_INTERVAL_S, time.monotonic() - start_time), MAX_POLL_INTERVAL_S)
             yield from scan.read_files()
+            scan.delete_records(self._list_files)
             if not scan.errors:
                 self._history.declarations = self._history.declarations.select_lasting()
             if self.options.should_follow:

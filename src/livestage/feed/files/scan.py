@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 
@@ -59,6 +59,7 @@ class ScanHistory:
     index: FileIndex
     declarations: Declarations
     scanners: dict[str, _OpenScanner] = field(default_factory=dict)
+    missed_names: set[str] = field(default_factory=set)
 
 
 def list_samples(files: Mapping[str, ListedFile], should_follow: bool) -> list[SampleFile]:
@@ -143,7 +144,6 @@ class Scan:
                 except UnknownHeaderError as error:
                     self._add_header(name, error)
                     self.errors[name] = FileChangedError(f"{name} has a further header")
-        self._delete_records()
 
     def _inspect_file(self, name: str) -> None:
         """Find the file unchanged, or continued by its open scanner, or else probe it."""
@@ -345,10 +345,14 @@ class Scan:
         reader = self._source.create_reader(name, is_quiet, self._default_headers[name])
         return FileScanner(reader, self._rotations.get_stem(name))
 
-    def _delete_records(self) -> None:
+    def delete_records(self, list_names: Callable[[], Collection[str]]) -> None:
         """Once a name was seen without a file, a new file may have it. An empty file does not free it."""
         unsettled_names = set(map(self._rotations.get_current_name, self.errors))
-        for name in self._empty_names.union(self._records.keys() - self.files.keys()) & self._records.keys():
+        missing_names, history = self._records.keys() - self.files.keys(), self._history
+        # A listing misses a file that is renamed during it. The next scan finds that file.
+        has_raced = bool(missing_names) and not self.files.keys() >= set(list_names())
+        history.missed_names = missing_names - history.missed_names if has_raced else set()
+        for name in (self._empty_names & self._records.keys()) | (missing_names - history.missed_names):
             if self._rotations.get_current_name(name) in unsettled_names:
                 continue
             is_moved = self._identifier.has_holder((record := self._records[name]).partition)
