@@ -24,7 +24,7 @@ test: system-packages lint test-lowest
 # PatchTST is from transformers, which needs a newer safetensors.
 test-lowest: .venv/lowest/.installed
 	$(LOWEST_PYTEST) -m "not cluster" -k "not patchtst" --numprocesses $(CLUSTER_PROCESS_COUNT) --dist worksteal \
-		$(addprefix tests/,protocol transport operations fixtures feed forecasting testbed replay)
+		$(addprefix tests/,protocol transport operations fixtures feed schema forecasting testbed replay)
 	$(LOWEST_PYTEST) -m cluster --numprocesses $(CLUSTER_PROCESS_COUNT) --dist loadfile \
 		$(addprefix tests/,operations/test_api.py provisioning/test_named_fleet.py)
 

@@ -152,6 +152,12 @@ def test_block_with_the_same_time_column_needs_the_header_line(separator):
     assert read_names(text, "header_line = 4") == ["time", "value"]
 
 
+@pytest.mark.parametrize("row_count", [1, 5, 200])
+def test_header_that_gains_a_column_hides_no_row(row_count):
+    later_rows = format_rows((format_time(index), index, 7) for index in range(row_count, 300))
+    expect_refusal(f"{format_blocks([row_count])}time,value,users\n{later_rows}", f"line {row_count + 2}: ")
+
+
 @pytest.mark.parametrize("row_count", [1, 2, 50])
 @pytest.mark.parametrize(
     "lines", ["ERROR,timeout", "\nTraceback\nERROR,timeout", "time,load", "\nReport\ntime,value"]

@@ -256,8 +256,9 @@ def _are_units(cells: Sequence[str], time_indices: Sequence[int]) -> bool:
 def _may_have_rows(table: _Table, header: _Line, rows: Sequence[_Line]) -> bool:
     """Whether `table` is more than a block of parameters above `header`."""
     if not any(_is_row_like(row, rows) for row in table.rows):
-        has_dates = all("date" in row.kinds for row in table.rows)
-        return has_dates and len(table.rows) >= max(MIN_TABLE_ROW_COUNT, len(rows))
+        is_timed = len(table.rows) > 1 and all({"date", "number"} <= set(row.kinds) for row in table.rows)
+        has_same_name = not set(_get_names(header)).isdisjoint(map(normalize_name, table.header.cells))
+        return is_timed or has_same_name or len(table.rows) >= MIN_TABLE_ROW_COUNT
     time_names = set(filter(TIME_WORD.search, _get_names(header)))
     return not time_names or len(table.rows) > 1 or not time_names.isdisjoint(_get_names(table.header))
 

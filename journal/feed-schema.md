@@ -1,0 +1,50 @@
+# A stored schema for CSV input
+
+## The problem
+
+The reader of 4c704af5 decided each file's header, types and time columns from its first three rows, as they arrived. Anything that three rows did not show
+needed state that followed the file: sets of candidate notations, rows held back, a history of labels, a history of headers, and "legacy" rules so that a second
+parse agreed with the first. Each fix added such a rule, and the README's table of misread files grew from 7 rows to 30. 15 of the 30 were about headers, summaries and
+times, and nearly all had one cause: the evidence was in row 4 or in the next file, after the decision.
+
+## Options
+
+| Option | Result on the inputs of the old tests |
+|---|---|
+| A library's sniffer | DuckDB silently read `02/01/2024` with the day first, `3.500` as 3.5, and a title as the header |
+| A prototype that lists `strptime` patterns, and refuses whatever is in doubt | Of 632 inputs that the old reader loads: 266 equal, 19 different, 347 refused |
+| The old grammars of dates and numbers, without their state, and one proposer on a large sample | Of 665: 636 equal on the first run, 12 different, 17 refused |
+
+The inputs were captured by wrapping `load_series` during the old tests of `tests/forecasting` and the feed's known bugs, so the two counts differ. "Equal" compares each series' length, last
+slot, sum and interval. FINAL_COUNTS
+
+The prototype's mistake was to treat a grammar as a guess. `31 Jan 2024 6:05 PM CEST` has one reading whatever the other rows say, so the reader may accept it without a
+stored pattern. Only what a single cell cannot show is a key: the order of day and month, the decimal mark, whether `-05:00` ends a range. With such a key unset, a cell is valid if it has one
+reading. So a file whose sample has only integers does not stop at its first `1,5`.
+
+## Decisions
+
+**One layout per header.** A flat schema cannot read a directory with a time table, an InfluxDB export whose blocks have different tags, or a file that a spreadsheet saved again with
+semicolons. Roles stay global by name. The cost: `cpu` cannot be an id in one file and a value in another, which the old reader allowed.
+
+**The layout stores titles, not names.** `Time (UTC+02:00)` and `Time (UTC-02:00)` have the same name, and a part without a header needs the zone too.
+
+**Units are skipped by their text, not by a count.** The first version of the schema had `skip_rows = 1`. A later file without the row of units would have lost its first row silently. An
+entry in `skip_lines` loses nothing, and other units are refused.
+
+**Python's `csv` splits lines with quotes, and pyarrow everything else.** pyarrow's CSV parser gives no line number for a record of several lines, and does not accept a space before a quote.
+
+**Short numbers as dates are chosen by order and spacing.** The old rules were a list of ranges and exceptions. Spacing alone was not enough: `200101` to `201212` fills every month as `%Y%m` and as
+`%d%m%y`, and only the first is in the order of the rows. With both tests, `DDMMYY` is read and no longer refused.
+
+## What failed
+
+- The first proposer skipped any rows above a file's first header as titles. That is exactly a part that `copytruncate` cut, whose writer later restarted and wrote a header. A row there is now read, or
+  refused if it can be a parameter.
+- Week 53 of a year that has 52 was first given the Monday of the next week 1, and so averaged with it. The old code moved all earlier weeks back, which no rule for a single cell can do. It is now invalid.
+- Checking whether `Total` equals the sum of the rows above looked like evidence. It is not used: a rounded or distinct count fails it, and a category can pass it.
+- Each call of a pyarrow regular expression compiles it again. With one call for each column of each sampled file, 2,000 files of 20 rows took 36 s, against 9 s before. The sample's columns are now joined first.
+
+## Speed
+
+SPEED
