@@ -32,7 +32,17 @@ each read. Eleven rows of the known issues were about ids, counters and series, 
 
 ## Measured
 
-MEASURED
+The host ran other jobs, so the times vary. Each was taken on one core unless stated.
+
+| | Result |
+|---|---|
+| CESNET, Milan and NAB against `4c704af5` | 582 of 583 series are equal. One slot of NAB has rows with one time, and its repeated values now count once |
+| A stream's tensors against `4c704af5`, for a Milan file and two generated ones with counters and jitter | All 445 batches are equal |
+| The 665 inputs that the tests of `4c704af5` load | 639 equal, 7 different, 19 refused. Most refusals ask for `max_rate`, and most differences are gaps at missed polls |
+| 50,000 cells in 40 files of one poll, with a `status`, an `rx_bytes` and one rising cell | No key is needed. 425 batches in 30 s on two cores, with 777 MB of memory. After a lost state, none again |
+| `python -m benchmarks.series_store`, three runs | 321,000 to 380,000 new rows a second, and 644,000 to 677,000 repeated ones. 20 bytes of state per observation |
+| The same with 1,000 cells and 32 rows a batch, under the profiler | 4,700 rows a second. Drawing the windows takes 78% of the run |
+| Loading CESNET, alternating with `4c704af5` | 15.0, 16.2 and 17.4 s, against 15.7, 10.0 and 11.8 s. Half of it is the proposal, whose sample is the whole source |
 
 ## Wrong guesses
 
@@ -43,5 +53,4 @@ MEASURED
 - *A description such as `sysDescr` never divides series.* With it exempt, a replaced device's counter gave a spike of 10^12 that the old code refused.
 - *Ids need checking only in the sample, since merged series collide later.* Two that take turns evenly do not collide: they look like one series with half
   the interval. So unused text keeps the role `attribute`, and the sample's check is repeated on the recent rows.
-- *The check of a gauge is cheap.* It looked for failed polls in a Python loop over decreases, and a gauge decreases in half of its rows. Loading CESNET
-  took 16.9 s with the loop.
+- *The check of a gauge is cheap.* It looked for failed polls in a Python loop over decreases, and a gauge decreases in half of its rows. The loop is gone.
