@@ -472,3 +472,12 @@ def test_row_that_a_rotation_cut_in_its_last_cell_is_not_fed(trial, should_compr
     run_feed(new_files=["a.csv"])
     run_feed()
     assert trial.list_indices() == [*range(9), *range(10, 20)]
+
+
+def test_file_with_a_header_above_each_row_is_continued(trial):
+    for start in (0, 5):
+        append_text(
+            trial.spool / "a.csv", "".join(HEADER + format_rows(i, i + 1) for i in range(start, start + 5))
+        )
+        trial.run_feed()
+    assert trial.list_indices() == list(range(10))
