@@ -137,8 +137,9 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
         down = [member.name for member in members if member.state is StoreMemberState.DOWN]
         cause = f"no answer from {format_names(down)}" if down else "its members do not reach each other"
         advice = (
-            "Start the etcd members, or restore the network between them. But stop and replace a member "
-            "that was down while the others ran from old images."
+            "Start the etcd members, or restore the network between them; etcd also dials its peers through "
+            "an HTTPS_PROXY in its environment, so unset that. But stop and replace a member that was down "
+            "while the others ran from old images."
         )
         if all(member.state is StoreMemberState.DIVERGED for member in members):
             cause = "the contents of its members differ"
@@ -412,7 +413,7 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
         others = f" {len(faulty) - 1} more have a problem." if len(faulty) > 1 else ""
         message = f"{faulty[0].name} has a problem: {faulty[0].problem}.{others}"
         yield Condition(Kind.WORKER_PROBLEM, WARNING, message, "See `livestage status --workers`.")
-    if facts.compute_upgrade_error is not None:  # A client of an earlier release decodes no new kind.
+    if facts.compute_upgrade_error is not None:
         message = f"The job still computes without this release's fixes: {facts.compute_upgrade_error}."
         yield Condition(Kind.WORKER_PROBLEM, WARNING, message, "Correct that, and run `livestage update`.")
     if quarantined := [worker.name for worker in facts.workers if worker.is_live and worker.is_quarantined]:
