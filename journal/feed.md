@@ -1,6 +1,6 @@
 # The feed
 
-[feed-checkpoint.md](feed-checkpoint.md) replaces the read log below, and [csv-misreads.md](csv-misreads.md) the slot rule.
+[feed-identity.md](feed-identity.md) replaces the read log below, and [csv-misreads.md](csv-misreads.md) the slot rule.
 
 ## Resuming without repeating or skipping
 

@@ -314,7 +314,8 @@ class Migration:
         else:
             self._continue_files(source, log.files)
         if isinstance(self._batcher, SeriesBatcher):
-            for rows in (rows for file in self._removed_files for rows in file.submitted_rows):
+            files = [] if self._has_misread_times else self._removed_files
+            for rows in (rows for file in files for rows in file.submitted_rows):
                 self._batcher.add_submitted_rows(self._convert_rows(rows), source.schema)
         else:
             self._store_unsubmitted_rows()

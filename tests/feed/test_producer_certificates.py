@@ -1,4 +1,4 @@
-"""Open bug: `feed --steps` requests commit records, which a producer's certificate may not read."""
+"""A producer's certificate is enough to resume `feed --steps`."""
 
 import pytest
 from msgspec.structs import replace
@@ -21,8 +21,7 @@ class RowRegressor(Regressor):
         return {"inputs": values.repeat(8, axis=1), "targets": values}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`/v1/record` needs an operator's certificate")
-def test_producer_resumes_steps_from_the_logged_batch_sizes(tmp_path):
+def test_producer_resumes_steps_after_an_update_without_its_state_directory(tmp_path):
     (source := tmp_path / "rows.csv").write_text("value\n" + "".join(f"{n / 100}\n" for n in range(40)))
     job = replace(create_job(), model=f"{__name__}:RowRegressor")
     with LocalCluster(tmp_path / "cluster", job, 2) as cluster:
