@@ -12,7 +12,8 @@ explains that. Each other case has two readings, and is refused until the user d
 import fnmatch
 import glob
 import itertools
-from collections.abc import Callable, Collection, Mapping, MutableMapping
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Mapping, MutableMapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -99,8 +100,8 @@ def get_key(first_digest: int) -> str:
     return f"{first_digest:0{_KEY_LENGTH}x}"
 
 
-def create_partition(key: str, *used: Collection[str]) -> str:
-    names = (f"{key}.{index}" if index else key for index in itertools.count())
+def create_partition(key: str, *used: Collection[str], first_index: int = 0) -> str:
+    names = (f"{key}.{index}" if index else key for index in itertools.count(first_index))
     return next(name for name in names if not any(name in partitions for partitions in used))
 
 
@@ -123,12 +124,9 @@ class Identifier:
         self._report = report
         self._records = dict(index.records)
         """As they were before this scan."""
-        self._partitions: dict[str, dict[str, None]] = {}
-        """By key."""
         self._unseen_partitions = positions.keys() - self._heads.keys()
         """The index was lost, or is older than these."""
         for partition, position in positions.items():
-            self._partitions.setdefault(partition[:_KEY_LENGTH], {})[partition] = None
             if partition in self._unseen_partitions:
                 self._records[position.name] = FileRecord(partition, 0, None, False)
         self._earlier_names: dict[str, list[str]] = {}
@@ -137,11 +135,30 @@ class Identifier:
         self._names = names
         self.rotations = Rotations([*names, *self._records])
         self._holders: dict[str, list[str]] = {}
+        self._partitions: dict[tuple[str, str], dict[str, None]] = defaultdict(dict)
+        """By key, and by the current name of a file that can continue them. That is empty for any file."""
+        self._key_counts = Counter(partition[:_KEY_LENGTH] for partition in positions)
+        for partition, position in positions.items():
+            self._index_partition(partition, [position.name, *self._earlier_names.get(partition, ())])
 
-    def list_offsets(self, key: str) -> set[int]:
-        return {
-            self._positions[item].offset for item in self._partitions.get(key, ()) if item in self._positions
-        }
+    def _index_partition(self, partition: str, names: Iterable[str]) -> None:
+        key, is_unheld = (
+            partition[:_KEY_LENGTH],
+            partition in self._earlier_names and partition not in self._holders,
+        )
+        for name in names:
+            self._partitions[key, self.rotations.get_current_name(name)][partition] = None
+        if self._rules.is_strict and (self._heads.get(partition) != 0 or is_unheld):
+            self._partitions[key, ""][partition] = None
+        else:
+            self._partitions[key, ""].pop(partition, None)
+
+    def _list_partitions(self, name: str, key: str) -> list[str]:
+        partitions = self._partitions[key, ""] | self._partitions[key, self.rotations.get_current_name(name)]
+        return [partition for partition in partitions if partition in self._positions]
+
+    def list_offsets(self, name: str, key: str) -> set[int]:
+        return {self._positions[partition].offset for partition in self._list_partitions(name, key)}
 
     def has_holder(self, partition: str) -> bool:
         return partition in self._holders
@@ -149,9 +166,9 @@ class Identifier:
     def add_holder(self, name: str, partition: str, head: Position | None = None) -> None:
         if name not in self._holders.setdefault(partition, []):
             self._holders[partition].append(name)
-        self._partitions.setdefault(partition[:_KEY_LENGTH], {})[partition] = None
         if head is not None and (head.digest or self._heads.get(partition) is None):
             self._heads[partition] = head.digest
+        self._index_partition(partition, [name])
 
     def add_holders(self, probes: Mapping[str, Probe]) -> None:
         """Register the files that continue a partition: by their time, then by their name, then the rest."""
@@ -213,9 +230,8 @@ class Identifier:
         if (replaced := self._find_replaced_partition(name)) is not None:
             change = f"{name} does not start with {self._describe_rows(replaced)}, and no other file does"
             return self._resolve_doubt(name, probe, replaced, change)
-        last = next(reversed(self._partitions.get(probe.key, {})), "")
-        if self._rules.is_strict and last in self._positions and self._has_rows(probe, last):
-            self._report(f"{name} starts with {self._describe_rows(last)}, and is read as other data")
+        if self._rules.is_strict and not probe.head.offset and self._key_counts[probe.key] == 1:
+            self._report(f"{name} has only the first row of another file, and is read as other data")
         return self._create_decision(probe)
 
     def _identify_successor(self, name: str, probe: Probe, partition: str) -> Decision:
@@ -281,11 +297,16 @@ class Identifier:
         )
 
     def _create_decision(self, probe: Probe) -> Decision:
-        return Decision(create_partition(probe.key, self._positions, self._holders))
+        self._key_counts[probe.key] += 1
+        return Decision(
+            create_partition(
+                probe.key, self._positions, self._holders, first_index=self._key_counts[probe.key] - 1
+            )
+        )
 
     def _list_candidates(self, name: str, probe: Probe) -> list[str]:
         """Return the partitions with the file's first row that neither the head nor the name excludes."""
-        partitions = (item for item in self._partitions.get(probe.key, ()) if item in self._positions)
+        partitions = self._list_partitions(name, probe.key)
         return [
             item for item in partitions if self._fits_head(probe, item) and self._fits_name(name, probe, item)
         ]

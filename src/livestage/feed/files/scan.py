@@ -194,7 +194,7 @@ class Scan:
 
         def record_digests(chunk: Chunk) -> None:
             if not chunk.start.offset:
-                offsets = self._identifier.list_offsets(get_key(int(chunk.digests[0])))
+                offsets = self._identifier.list_offsets(name, get_key(int(chunk.digests[0])))
                 digests.update(dict.fromkeys({*offsets, *self._offsets, extra_offset}) | {0: 0})
                 self._headers[name] = scanner.reader.header
                 self._time_table_names.update([name] * chunk.rows.is_time_table)
@@ -277,7 +277,7 @@ class Scan:
         if error is not None:
             raise error
         # An earlier file of this scan may have advanced a partition with the same first row.
-        if not (probe and probe.digests.keys() >= self._identifier.list_offsets(probe.key)):
+        if not (probe and probe.digests.keys() >= self._identifier.list_offsets(name, probe.key)):
             probe = None if name in self._empty_names else self._probe_file(name)
         if probe is None:
             return None
