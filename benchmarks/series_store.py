@@ -1,4 +1,4 @@
-"""Measures how fast a stream stores rows, and builds batches from them. One cell rises for the first 72 polls.
+"""Measures how fast a stream stores rows, and builds batches from them. One cell rises for 72 polls.
 
 python -m benchmarks.series_store --cells 50000 --polls 96
 """

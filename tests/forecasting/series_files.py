@@ -1,5 +1,6 @@
 """Loads series from files, and follows the remedies of refusals."""
 
+from datetime import datetime, timedelta
 from types import SimpleNamespace
 
 import pytest
@@ -14,6 +15,18 @@ from tests.feed.csv_files import compute_traffic, format_time, write_table
 LAST_VALUE_FORECASTER = SimpleNamespace(
     options=SimpleNamespace(context_length=1, log_scale=False), predict_values=lambda history: history
 )
+TIMES = [datetime(2024, 1, 11) + timedelta(hours=hour) for hour in range(72)]
+VALUES = [round(900 + 17.25 * index, 2) for index in range(72)]
+
+
+def format_table(header="time,bytes", time_format="%Y-%m-%d %H:%M:%S", value="{}".format, delimiter=","):
+    times = [time_format(time) if callable(time_format) else time.strftime(time_format) for time in TIMES]
+    rows = [f"{time}{delimiter}{value(number)}" for time, number in zip(times, VALUES, strict=True)]
+    return "\n".join([header.replace(",", delimiter), *rows]) + "\n"
+
+
+def format_unix_time(time, factor=1):
+    return int((time - datetime(1970, 1, 1)).total_seconds()) * factor
 
 
 def load_values(path, report=print, **keys):

@@ -4,7 +4,7 @@ import bz2
 import gzip
 import lzma
 import zipfile
-from datetime import datetime, timedelta
+from datetime import timedelta
 
 import numpy as np
 import pandas as pd
@@ -14,20 +14,14 @@ from livestage.feed.notices import Notices
 from livestage.feed.schema import Role, Schema
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
-from tests.forecasting.series_files import list_values, load_after_refusal
-
-TIMES = [datetime(2024, 1, 11) + timedelta(hours=hour) for hour in range(72)]
-VALUES = [round(900 + 17.25 * index, 2) for index in range(72)]
-
-
-def format_table(header="time,bytes", time_format="%Y-%m-%d %H:%M:%S", value="{}".format, delimiter=","):
-    times = [time_format(time) if callable(time_format) else time.strftime(time_format) for time in TIMES]
-    rows = [f"{time}{delimiter}{value(number)}" for time, number in zip(times, VALUES, strict=True)]
-    return "\n".join([header.replace(",", delimiter), *rows]) + "\n"
-
-
-def format_unix_time(time, factor=1):
-    return int((time - datetime(1970, 1, 1)).total_seconds()) * factor
+from tests.forecasting.series_files import (
+    TIMES,
+    VALUES,
+    format_table,
+    format_unix_time,
+    list_values,
+    load_after_refusal,
+)
 
 
 def write_text(tmp_path, text):
