@@ -227,6 +227,12 @@ def test_text_among_numbers_is_a_missing_value_or_makes_the_column_text():
     assert read_column(text, "code", settings[1]) == ["007", "8", "9", "10", "down"]
 
 
+def test_version_that_has_the_form_of_a_date_needs_its_role():
+    text, setting = "version,load\n2.1.11,1\n1.2.10,2\n", 'columns.version = "text"'
+    expect_refusal(text, "line 2, column 'version'", setting)
+    assert read_column(text, "version", setting) == ["2.1.11", "1.2.10"]
+
+
 def test_free_text_that_starts_with_numbers_stays_text():
     cells = ["1", "2.50", "3", *["link down"] * 4]
     assert read_column("row,text\n" + format_rows(enumerate(cells)), "text") == cells

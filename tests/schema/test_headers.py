@@ -164,7 +164,7 @@ def test_header_that_gains_a_column_hides_no_row(row_count):
 )
 def test_line_that_would_hide_the_rows_above_it_is_refused_until_it_is_skipped(lines, row_count):
     text = format_blocks([row_count]) + format_blocks([8], lines, start=row_count)
-    expect_refusal(text, "line .*skip_lines")
+    expect_refusal(text, "line .*(skip_lines|on_invalid)")
     assert read_values(text, 'skip_lines = ["^(ERROR|Traceback|Report|time,load)"]') == list(
         range(row_count + 8)
     )
@@ -234,6 +234,34 @@ def test_header_without_complete_rows_is_found():
 
 def test_table_of_only_text_starts_with_its_header():
     assert read_rows("name,role\nann,date\n") == [{"name": "ann", "role": "date"}]
+
+
+@pytest.mark.parametrize(("index", "text"), [(1, "Ann,Leeds,unknown"), (20, "Cy,York,unknown")])
+def test_row_with_a_word_for_its_number_is_no_header(index, text):
+    lines = [f"Ann,Leeds,{age}\n" for age in range(30)]
+    text = "".join(["name,city,age\n", *lines[:index], f"{text}\n", *lines[index:]])
+    for setting in ('missing = ["unknown"]', 'columns.age = "text"'):
+        expect_refusal(text, f"line {index + 2}", setting)
+        assert len(read_rows(text, setting)) == 31
+
+
+@pytest.mark.parametrize("period", [3, 20])
+def test_quantity_in_a_table_of_text_starts_no_table(period):
+    cells = ["5 stars" if index % period == 2 else f"phone x{'x' * index}" for index in range(60)]
+    text = "text,label\n" + "".join(f"{cell},l{index}\n" for index, cell in enumerate(cells))
+    assert read_column(text, "text") == cells
+
+
+def test_cell_may_equal_its_title():
+    assert read_column("word,count\nlink,7\nword,5\n", "word") == ["link", "word"]
+
+
+def test_repeated_header_may_have_numbers():
+    assert read_column("Report\n" + format_blocks([2, 3], "time,7"), "7") == list(range(5))
+
+
+def test_header_may_be_a_comment():
+    assert read_names("# Traffic\n" + format_blocks([8], "# time,value")) == ["time", "value"]
 
 
 def test_title_of_several_lines_is_one_name():

@@ -12,7 +12,7 @@ from livestage.feed.column_names import is_influx_header, normalize_name, normal
 from livestage.feed.csv_reader import headers
 from livestage.feed.csv_reader.dates import is_date
 from livestage.feed.csv_reader.numbers import is_missing, split_quantity
-from livestage.feed.csv_reader.records import split_records
+from livestage.feed.csv_reader.records import Records, split_records
 from livestage.feed.csv_reader.units import find_unit
 from livestage.feed.proposer.names import TIME_NAME, TIME_WORD
 from livestage.feed.schema import Schema, SchemaError, format_setting
@@ -21,6 +21,7 @@ DELIMITERS = "\t;|,"
 """In order of preference. A comma comes last because it also occurs in numbers and names."""
 MAX_HEAD_LINES = headers.MAX_TITLE_LINES + 30
 MIN_TYPED_SHARE = 0.8
+MIN_EVIDENT_ROW_COUNT = 5
 MIN_TABLE_ROW_COUNT = 10
 """A block with fewer rows and other types than the data is one of parameters."""
 
@@ -63,35 +64,35 @@ class _Table(NamedTuple):
 
 def find_header(source_name: str, text: str, schema: Schema) -> FoundHeader | None:
     """Return `None` if `text`, the start of a file, has no header above a row."""
-    max_line_count = MAX_HEAD_LINES + (schema.header_line or 0)
-    *lines, _ = text.split("\n", max_line_count)
+    *lines, _ = text.split("\n", MAX_HEAD_LINES + (schema.header_line or 0))
     skipped_count = (schema.header_line or 1) - 1
     head, results = "".join(f"{line}\n" for line in lines[skipped_count:]), []
     for delimiter in schema.delimiter or DELIMITERS:
         records = split_records(source_name, head, delimiter, skipped_count + 1).records
-        is_filler = headers.mark_fillers(records, delimiter, schema.skip_lines)
-        parsed = [
-            _Line(
-                number,
-                records.get_text(index),
-                cells := records.get_cells(index),
-                list(map(_classify, cells)),
-            )
-            for index, number in enumerate(records.line_numbers.tolist())
-            if number == schema.header_line
-            or not (is_filler[index] or re.match(headers.COMMENT, records.get_text(index)))
-        ]
-        result = _match_header(source_name, delimiter, parsed, schema.header_line is not None)
-        if result and (
-            len(result.titles) > 1 or schema.delimiter or not set(result.titles[0]) & set(DELIMITERS)
-        ):
-            results.append(result)
+        is_used = ~headers.mark_fillers(records, delimiter, schema.skip_lines)
+        parsed = _classify_records(records[is_used | (records.line_numbers == schema.header_line)], schema)
+        plain = [i for i in parsed if i.number == schema.header_line or not re.match(headers.COMMENT, i.text)]
+        # NumPy and sadf write the header as a comment.
+        for candidates in (plain, parsed):
+            result = _match_header(source_name, delimiter, candidates, schema.header_line is not None)
+            if result and (len(result.titles) > 1 or not set(result.titles[0]) & set(DELIMITERS)):
+                results.append(result)
+                break
     if results and all(len(result.titles) == 1 for result in results) and "," not in head:
         results.reverse()
     result = max(results, key=lambda item: len(item.titles), default=None)
     if result and result.ambiguity:
         raise result.ambiguity
     return result
+
+
+def _classify_records(records: Records, schema: Schema) -> list[_Line]:
+    lines = []
+    for index, number in enumerate(records.line_numbers.tolist()):
+        cells = records.get_cells(index)
+        kinds = ["missing" if cell in schema.missing else _classify(cell) for cell in cells]
+        lines.append(_Line(number, records.get_text(index), cells, kinds))
+    return lines
 
 
 def _classify(cell: str) -> str:
@@ -115,26 +116,38 @@ def _match_header(
         unit_lines = (lines[1].text,) if has_units else ()
         return FoundHeader(delimiter, tuple(lines[0].cells), lines[0].number, unit_lines)
     tables = _list_tables(lines)
-    if not tables:
-        # Without a number or a date, only the convention tells the header from a row.
-        first, *rows = lines
-        is_table = set(first.kinds) == {"text"} and all(len(row.cells) == len(first.cells) for row in rows)
-        has_names = is_table and len(set(normalize_titles(tuple(first.cells)))) == len(first.cells) > 1
-        is_empty = headers.is_empty_export("\n".join(line.text for line in lines))
-        return (
-            FoundHeader(delimiter, tuple(first.cells), first.number) if has_names and not is_empty else None
-        )
+    if tables and not _is_text_table(lines):
+        return _select_table(source_name, delimiter, lines, tables)
+    # Without a column of numbers or dates, only the convention tells the header from a row.
+    first, *others = lines
+    is_table = set(first.kinds[1:]) == {"text"} and all(len(row.cells) == len(first.cells) for row in others)
+    if not is_table or first.has_data or headers.is_empty_export("\n".join(line.text for line in lines)):
+        return None
+    return FoundHeader(delimiter, tuple(first.cells), first.number)
+
+
+def _is_text_table(lines: list[_Line]) -> bool:
+    """Whether most lines are rows of text, so that a number such as `5 stars` is one of their cells."""
+    width = len(lines[-1].cells)
+    texts = [line for line in lines if line.kinds == ["text"] * width and line.cells != lines[0].cells]
+    return len(texts) > max(MIN_TABLE_ROW_COUNT, sum(line.has_data for line in lines))
+
+
+def _select_table(source_name: str, delimiter: str, lines: list[_Line], tables: list[_Table]) -> FoundHeader:
     (header, units, other), rows = _select_header_line(tables[-1]), tables[-1].rows
     for table in reversed(tables[:-1]):
-        earlier, earlier_units, _ = _select_header_line(table)
-        if _get_names(earlier) == _get_names(header):
-            header, units = earlier, earlier_units
+        earlier, earlier_units, earlier_other = _select_header_line(table)
+        # Below so many rows, a line of words is an invalid row, which the reader names.
+        has_rows = sum(_is_row_like(row, rows) for row in table.rows) >= MIN_EVIDENT_ROW_COUNT
+        if has_rows or _get_names(earlier) == _get_names(header):
+            header, units, other, rows = earlier, earlier_units, earlier_other, table.rows + rows
         elif _may_have_rows(table, header, rows):
             other = earlier
     ambiguity = other and SchemaError(
         f"{source_name}, line {header.number}: {header.text[:80]!r} has the form of a header, and so has "
-        f"line {other.number}: {other.text[:80]!r}. Pass --header-line, and skip a line that is no row",
+        f"line {other.number}: {other.text[:80]!r}. Pass --header-line, or skip a line that is no row",
         format_setting("header_line", header.number),
+        format_setting("header_line", other.number),
         format_setting("skip_lines", [headers.create_line_pattern(header.text)]),
     )
     # A row above all headers starts a file without one, as after `copytruncate`, or is a title.
@@ -192,6 +205,13 @@ def _is_header_of(line: _Line, rows: Sequence[_Line]) -> bool:
         return False
     if not _has_titles(line, rows[0]) and not (
         _has_unit_form(line) and len(line.cells) == len(rows[0].cells)
+    ):
+        return False
+    # Below the first line, one that shares a cell with the rows is one of them.
+    if line.number > 1 and any(
+        kind == "text" and row.cells != line.cells and row.cells[index : index + 1] == [cell]
+        for row in rows
+        for index, (cell, kind) in enumerate(zip(line.cells, line.kinds, strict=True))
     ):
         return False
     # pandas leaves the first column, its index, unnamed.

@@ -23,7 +23,16 @@ from livestage.feed.proposer.summaries import propose_summary_rows, select_requi
 from livestage.feed.proposer.time_columns import has_dates, propose_times
 from livestage.feed.proposer.time_formats import detect_time_ranges, propose_date_formats
 from livestage.feed.rows import Rows
-from livestage.feed.schema import INDEX_FORMAT, Layout, Notation, Role, SampleTooSmallError, Schema
+from livestage.feed.schema import (
+    INDEX_FORMAT,
+    Layout,
+    Notation,
+    Role,
+    SampleTooSmallError,
+    Schema,
+    SchemaError,
+    format_setting,
+)
 from livestage.feed.schema_options import resolve_names
 
 
@@ -100,20 +109,7 @@ def _propose_row_layout(sample: LayoutSample, schema: Schema, is_new: bool) -> S
         for name, title in zip(layout.names, layout.header, strict=True)
     }
     if (time_names := [n for n, role in roles.items() if role is Role.TIME]) and not layout.time_formats:
-        columns = [cells for name in time_names for cells in sample.list_columns(name)]
-
-        def locate_cell(cell: str) -> str:
-            return sample.locate_cell(
-                next(n for n in time_names if sample.get_cells(n).index(cell).as_py() >= 0), cell
-            )
-
-        if layout.has_time_ranges is None:
-            layout = structs.replace(
-                layout, has_time_ranges=detect_time_ranges(pa.concat_arrays(columns), locate_cell)
-            )
-        layout = structs.replace(
-            layout, time_formats=propose_date_formats(columns, schema.date_order, locate_cell)
-        )
+        layout = _propose_row_times(sample, schema, time_names)
     schema = structs.replace(schema, columns=stated_roles | roles)
     if is_new:
         number_names = [name for name, role in roles.items() if role is Role.NUMBER]
@@ -135,6 +131,25 @@ def _propose_row_layout(sample: LayoutSample, schema: Schema, is_new: bool) -> S
         layout = structs.replace(layout, summary_rows=layout.summary_rows or summary_rows)
     sample.layout = layout
     return schema
+
+
+def _propose_row_times(sample: LayoutSample, schema: Schema, names: Sequence[str]) -> Layout:
+    layout, columns = sample.layout, [cells for name in names for cells in sample.list_columns(name)]
+    located_names = []
+
+    def locate_cell(cell: str) -> str:
+        located_names.append(next(name for name in names if sample.get_cells(name).index(cell).as_py() >= 0))
+        return sample.locate_cell(located_names[-1], cell)
+
+    try:
+        if (has_ranges := layout.has_time_ranges) is None:
+            has_ranges = detect_time_ranges(pa.concat_arrays(columns), locate_cell)
+        formats = propose_date_formats(columns, schema.date_order, locate_cell)
+    except SchemaError as error:
+        # A version such as 2.1.11 has the form of a date.
+        setting = format_setting(f"columns.{located_names[-1]}", Role.TEXT)
+        raise type(error)(error.cause, *error.settings, setting) from None
+    return structs.replace(layout, has_time_ranges=has_ranges, time_formats=formats)
 
 
 def _infer_row_role(sample: LayoutSample, name: str) -> Role:

@@ -225,10 +225,13 @@ class Sampler:
         for file, data, is_end in self.unread_files:
             try:
                 next(CsvReader(file.name, schema, Notices(lambda _: None)).split_tables(data, is_end), None)
-            except UnknownHeaderError as error:
+            except UnknownHeaderError:
+                first_lines = [
+                    line[:80] for line in data[:4096].decode(schema.encoding, "replace").splitlines()[:2]
+                ]
                 raise SchemaError(
-                    f"{error.cause}. The feed found no line of column names. Add a header, or pass "
-                    "--header-line",
+                    f"{file.name}: found no line of column names above rows of data. The file starts with "
+                    f"{first_lines}. Add a header, or pass --header-line",
                     format_setting("header_line", 1),
                     format_setting("delimiter", " "),
                 ) from None
