@@ -4,7 +4,7 @@
 
 The reader of 4c704af5 decided each file's header, types and time columns from its first three rows, as they arrived. Anything that three rows did not show
 needed state that followed the file: sets of candidate notations, rows held back, a history of labels, a history of headers, and "legacy" rules so that a second
-parse agreed with the first. Each fix added such a rule, and the README's table of misread files grew from 7 rows to 30. 15 of the 30 were about headers, summaries and
+parse agreed with the first. Each fix added such a rule, and the README's table of misread files grew from 7 rows to 30. Half of them were about headers, summaries and
 times, and nearly all had one cause: the evidence was in row 4 or in the next file, after the decision.
 
 ## Options
@@ -16,7 +16,9 @@ times, and nearly all had one cause: the evidence was in row 4 or in the next fi
 | The old grammars of dates and numbers, without their state, and one proposer on a large sample | Of 665: 636 equal on the first run, 12 different, 17 refused |
 
 The inputs were captured by wrapping `load_series` during the old tests of `tests/forecasting` and the feed's known bugs, so the two counts differ. "Equal" compares each series' length, last
-slot, sum and interval. FINAL_COUNTS
+slot, sum and interval. In the end 639 are equal. Of the 19 refusals, 12 are 32-bit counters that can hide a wrap, 2 are weeks that ISO 8601 lacks, 2 are short numbers with two readings, 2 have `cpu` as an id and as a value,
+and 1 has an unknown id. Of the 7 that differ, 3 are a counter's gaps, 1 is an id that starts empty, 2 gain a series for a local `hour`, and 1 gains a series that was taken for a time table.
+34 inputs that the old reader refused now load. Of 145 variants of two tables, as spreadsheets and people save them, none with another delimiter, encoding, title, date or number notation changed a series.
 
 The prototype's mistake was to treat a grammar as a guess. `31 Jan 2024 6:05 PM CEST` has one reading whatever the other rows say, so the reader may accept it without a
 stored pattern. Only what a single cell cannot show is a key: the order of day and month, the decimal mark, whether `-05:00` ends a range. With such a key unset, a cell is valid if it has one
@@ -43,8 +45,18 @@ entry in `skip_lines` loses nothing, and other units are refused.
   refused if it can be a parameter.
 - Week 53 of a year that has 52 was first given the Monday of the next week 1, and so averaged with it. The old code moved all earlier weeks back, which no rule for a single cell can do. It is now invalid.
 - Checking whether `Total` equals the sum of the rows above looked like evidence. It is not used: a rounded or distinct count fails it, and a category can pass it.
-- Each call of a pyarrow regular expression compiles it again. With one call for each column of each sampled file, 2,000 files of 20 rows took 36 s, against 9 s before. The sample's columns are now joined first.
+- Each call of a pyarrow regular expression compiles it again. With one call for each column of each sampled file, 2,000 files of 20 rows took four times as long as before. The sample's columns are now joined first.
 
 ## Speed
 
-SPEED
+`load_series`, with the proposal, in seconds. Old and new ran at the same time on one core each, three times, on a busy host. All series were equal.
+
+| Input | 4c704af5 | With the schema | Peak memory, MB |
+|---|---|---|---|
+| CESNET, 32 files, 576 series | 7.2 to 7.8 | 7.4 to 8.0 | 281, 714 |
+| 2,000,000 rows of 1,000 ids | 21.8 to 23.0 | 10.6 to 17.8 | 533, 806 |
+| 600,000 rows, quoted, with decimal commas | 9.6 to 13.7 | 10.0 to 10.2 | 193, 632 |
+| 300 rows of 1,500 columns | 3.2 to 3.4 | 6.4 to 6.5 | 73, 227 |
+| 2,000 files of 20 rows | 5.1 to 5.3 | 15.5 to 18.4 | 78, 165 |
+
+A source that fits into the sample is parsed twice. Small files and wide tables pay for the regular expressions that pyarrow compiles in each call. The sample and its copies take up to 450 MB.
