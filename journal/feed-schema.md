@@ -39,6 +39,9 @@ entry in `skip_lines` loses nothing, and other units are refused.
 **Short numbers as dates are chosen by order and spacing.** The old rules were a list of ranges and exceptions. Spacing alone was not enough: `200101` to `201212` fills every month as `%Y%m` and as
 `%d%m%y`, and only the first is in the order of the rows. With both tests, `DDMMYY` is read and no longer refused.
 
+**The code did not shrink.** The reader without its state has 1,300 lines, against 2,454. The proposer, with the forecaster's time columns in `forecasting/`, adds 1,400, and replaces about 550 there. The knowledge of
+notations is the same size wherever it runs. What went is the state that carried decisions from row to row.
+
 ## What failed
 
 - The first proposer skipped any rows above a file's first header as titles. That is exactly a part that `copytruncate` cut, whose writer later restarted and wrote a header. A row there is now read, or

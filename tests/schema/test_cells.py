@@ -5,10 +5,7 @@ import math
 import pandas as pd
 import pytest
 
-from livestage.feed.schema import (
-    Schema,
-    SchemaError,
-)
+from livestage.feed.schema import Schema, SchemaError
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import format_rows

@@ -7,26 +7,12 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from livestage.feed.schema import (
-    SampleTooSmallError,
-    Schema,
-    decode_schema,
-)
+from livestage.feed.schema import SampleTooSmallError, Schema, decode_schema
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.proposal import propose_series
 from livestage.protocol.errors import InvalidInputError
-from tests.feed.csv_files import (
-    START_TIME,
-    compute_traffic,
-    format_rows,
-    format_time,
-    write_table,
-)
-from tests.schema.tables import (
-    propose_text,
-    read_by_schema,
-    summarize_series,
-)
+from tests.feed.csv_files import START_TIME, compute_traffic, format_rows, format_time, write_table
+from tests.schema.tables import propose_text, read_by_schema, summarize_series
 
 HEADER = "date,cell,hour,load"
 

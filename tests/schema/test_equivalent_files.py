@@ -3,13 +3,12 @@
 import gzip
 from datetime import timedelta
 
-import msgspec
 import pandas as pd
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from livestage.feed.csv_reader.reader import CsvReader, ReaderState
+from livestage.feed.csv_reader.reader import CsvReader
 from livestage.feed.notices import Notices
 from livestage.feed.schema_options import create_stated_schema
 from livestage.forecasting.dataset import load_series
@@ -114,12 +113,9 @@ def test_rows_do_not_depend_on_reads_of_single_bytes(name):
 
 
 def read_parts(data, schema, offsets):
-    """Return the rows. Each part gets a new reader, which continues from the encoded state of the last."""
-    state, parts = None, []
+    reader, parts = CsvReader("a.csv", schema, Notices()), []
     for start, end in zip([0, *offsets], [*offsets, None], strict=True):
-        reader = CsvReader("a.csv", schema, Notices(), state)
         parts += reader.read_rows(data[start:end], is_end=end is None)
-        state = msgspec.json.decode(msgspec.json.encode(reader.get_state()), type=ReaderState)
     return list(
         zip([number for rows in parts for number in rows.line_numbers], list_rows(parts), strict=True)
     )

@@ -6,22 +6,14 @@ from datetime import date, datetime, timedelta
 import numpy as np
 import pytest
 
-from livestage.feed.schema import (
-    SchemaError,
-    decode_schema,
-)
+from livestage.feed.schema import SchemaError, decode_schema
 from livestage.feed.schema_options import merge_schemas
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.proposal import propose_series
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import compute_traffic, format_rows, format_time, write_table
 from tests.forecasting.series_files import load_after_refusal, write_times
-from tests.schema.tables import (
-    describe_series,
-    propose_text,
-    read_by_schema,
-    summarize_series,
-)
+from tests.schema.tables import describe_series, propose_text, read_by_schema, summarize_series
 
 ELAPSED_TIMES = [
     *((0, 3 * 10**8), (0, 3 * 10**11), (10**9, 10**9), (99 * 10**12, 10**10), (10**11 - 60, 1)),

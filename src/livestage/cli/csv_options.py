@@ -51,8 +51,7 @@ def _create_stated_schema(
         ),
     ] = None,
     merge_files: Annotated[
-        bool,
-        typer.Option("--merge-files", help="Forecaster: files with equal ids, or none, are one series."),
+        bool, typer.Option("--merge-files", help="Forecaster: files with equal ids, or none, are one series.")
     ] = False,
     text_column: Annotated[
         list[str] | None, typer.Option(help="Own model: a column to pass as text. Repeatable.")

@@ -14,7 +14,7 @@ from msgspec import structs
 
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.names import CALENDAR_NAME, COMMENT_NAME, TIME_NAME
-from livestage.feed.proposer.proposal import MAX_SAMPLE_BYTES, SampleRows
+from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, LayoutSample
 from livestage.feed.schema import VALUE_ROLES, Role, SampleTooSmallError, Schema, SchemaError, format_setting
 from livestage.forecasting import hidden_ids
 from livestage.forecasting.dataset import SeriesDataset
@@ -26,6 +26,7 @@ from livestage.forecasting.id_checks import (
     create_id_error,
     is_description,
 )
+from livestage.forecasting.layouts import SampleRows, prepare_samples
 from livestage.forecasting.series_keys import METRIC_KIND, get_id_kind, has_file_id
 from livestage.protocol.errors import InvalidInputError
 
@@ -78,8 +79,9 @@ _ROLES = {
 }
 
 
-def propose_series(schema: Schema, samples: Sequence[SampleRows], notices: Notices) -> Schema:
+def propose_series(schema: Schema, layouts: Sequence[LayoutSample], notices: Notices) -> Schema:
     """See `SeriesProposer`."""
+    schema, samples = prepare_samples(schema, layouts)
     has_all_layouts = len({sample.titles for sample in samples}) >= len(schema.layouts)
     is_first = has_all_layouts and VALUE_ROLES.isdisjoint(schema.columns.values())
     samples = [sample for sample in samples if not sample.rows.is_time_table and len(sample.rows)]

@@ -9,36 +9,14 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow.compute as pc
-from msgspec import Struct, structs
 
 from livestage.feed.column_names import is_influx_header, normalize_titles
 from livestage.feed.csv_reader import headers
 from livestage.feed.csv_reader.conversion import TableConverter
-from livestage.feed.csv_reader.records import (
-    DecoderState,
-    Records,
-    TextDecoder,
-    match_cells,
-    split_records,
-    to_numpy,
-)
+from livestage.feed.csv_reader.records import Records, TextDecoder, match_cells, split_records, to_numpy
 from livestage.feed.notices import Notices
 from livestage.feed.rows import RejectedRow, Rows
 from livestage.feed.schema import Layout, Schema, SchemaError, UnknownHeaderError
-
-
-class ReaderState(Struct, frozen=True):
-    """Continues a file after the bytes that were passed to `read_rows`. It is encodable with msgspec."""
-
-    decoder_state: DecoderState | None = None
-    text: str = ""
-    """Decoded, and not yet converted."""
-    line_count: int = 0
-    """The lines before `text`."""
-    delimiter: str | None = None
-    """Unset until the header is found."""
-    titles: tuple[str, ...] = ()
-    """Of the current table."""
 
 
 class Table(NamedTuple):
@@ -50,14 +28,13 @@ class Table(NamedTuple):
 
 
 class CsvReader:
-    """After an error, continue with a new reader from an earlier state."""
+    """It is unusable after an error."""
 
     def __init__(
         self,
         source_name: str,
         schema: Schema,
         notices: Notices,
-        state: ReaderState | None = None,
         on_rejected: Callable[[list[RejectedRow]], None] | None = None,
         default_header: tuple[str, ...] | None = None,
         should_check_titles: bool = True,
@@ -70,59 +47,47 @@ class CsvReader:
         self._default_header = default_header
         self._source_name, self._schema, self._notices = source_name, schema, notices
         self._on_rejected = on_rejected
-        self._state = state or ReaderState()
+        self.header: tuple[str, ...] | None = None
+        """The titles of the current table."""
+        self._delimiter = ""
+        self._text, self._line_count = "", 0
+        """What is decoded and not yet converted, and the number of lines before it."""
         self._layouts = list(map(schema.resolve_layout, schema.layouts))
         self._max_header_line = max((layout.header_line or 0 for layout in self._layouts), default=0)
-        self._decoder = TextDecoder(source_name, schema.encoding, self._state.decoder_state)
-
-    @property
-    def header(self) -> tuple[str, ...] | None:
-        """The titles of the current table."""
-        return self._state.titles or None
+        self._decoder = TextDecoder(source_name, schema.encoding)
 
     def read_rows(self, data: bytes, is_end: bool = False) -> list[Rows]:
         """Return the rows that `data` completes. With `is_end`, an unterminated last line is complete."""
         return list(filter(len, map(self._convert_table, self.split_tables(data, is_end))))
 
     def split_tables(self, data: bytes, is_end: bool) -> Iterator[Table]:
-        text = self._state.text + self._decoder.decode_bytes(data, is_end)
-        text = text if self._state.line_count else text.lstrip("\0")
-        text += "\n" if is_end and text and not text.endswith("\n") else ""
-        self._update_state(text=text)
-        if self._state.delimiter is None:
+        text = self._text + self._decoder.decode_bytes(data, is_end)
+        text = text if self._line_count else text.lstrip("\0")
+        self._text = text + "\n" if is_end and text and not text.endswith("\n") else text
+        if self.header is None:
             self._find_header(is_end)
-        if (delimiter := self._state.delimiter) is None:
+        if not (delimiter := self._delimiter):
             return
-        text, line_count = self._state.text, self._state.line_count
-        records, rest = split_records(self._source_name, text, delimiter, line_count + 1)
-        self._update_state(text=rest, line_count=line_count + text.count("\n") - rest.count("\n"))
+        records, rest = split_records(self._source_name, self._text, delimiter, self._line_count + 1)
+        self._line_count += self._text.count("\n") - rest.count("\n")
+        self._text = rest
         records = records[~headers.mark_fillers(records, delimiter, self._schema.skip_lines)]
-        for part in filter(len, self._split_at_headers(records)):
-            if (layout := self._find_layout(delimiter, titles := self._state.titles)) is None:
-                raise UnknownHeaderError(f"{self._source_name}: the schema has no layout for {titles}")
-            yield Table(layout, titles, part)
+        yield from (table for table in self._split_at_headers(records) if len(table.records))
         if is_end and rest:
-            location = f"{self._source_name}, line {self._state.line_count + 1}"
+            location = f"{self._source_name}, line {self._line_count + 1}"
             raise SchemaError(f"{location}: a quoted cell has no closing quote")
-
-    def get_state(self) -> ReaderState:
-        return structs.replace(self._state, decoder_state=self._decoder.get_state())
 
     def has_partial_line(self) -> bool:
         """Whether an unterminated line or an open quote waits for more bytes."""
-        text = self._state.text
-        return bool(text if self._state.delimiter else text.rpartition("\n")[2])
+        return bool(self._text if self.header else self._text.rpartition("\n")[2])
 
-    def _update_state(self, **values: object) -> None:
-        self._state = structs.replace(self._state, **values)
-
-    def _find_layout(self, delimiter: str | None, titles: Sequence[str]) -> Layout | None:
-        key = delimiter, normalize_titles(tuple(titles))
+    def _find_layout(self, titles: Sequence[str]) -> Layout | None:
+        key = self._delimiter, normalize_titles(tuple(titles))
         return next((item for item in self._layouts if (item.delimiter, item.names) == key), None)
 
     def _find_header(self, is_end: bool) -> None:
         max_line_count = headers.MAX_TITLE_LINES + self._max_header_line
-        *lines, rest = self._state.text.split("\n", max_line_count + 1)
+        *lines, rest = self._text.split("\n", max_line_count + 1)
         is_complete = is_end or len(lines) > max_line_count
         head = "\n".join([*lines, "" if len(lines) > max_line_count else rest])
         heads, starts = {}, []
@@ -133,7 +98,7 @@ class CsvReader:
             if start := self._find_start(layout, heads[layout.delimiter or ","], is_complete):
                 starts.append((*start, layout))
         if not starts:
-            if is_complete and not (is_end and headers.is_empty_export(self._state.text)):
+            if is_complete and not (is_end and headers.is_empty_export(self._text)):
                 raise UnknownHeaderError(
                     f"{self._source_name} has no header of the schema above its rows. It starts with "
                     f"{[line[:80] for line in lines[:2]]}"
@@ -154,8 +119,8 @@ class CsvReader:
         if sum(bool(line.strip(f' "{layout.delimiter}')) for line in lines[:line_count]) > 1:
             message = f"the data starts at line {line_count + 1}"
             self._notices.report_once(f"{self._source_name}: {message}", message)
-        text = self._state.text.split("\n", line_count)[-1]
-        self._update_state(text=text, line_count=line_count, delimiter=layout.delimiter, titles=titles)
+        self._text, self._line_count = self._text.split("\n", line_count)[-1], line_count
+        self._delimiter, self.header = str(layout.delimiter), titles
 
     def _find_start(
         self, layout: Layout, records: Records, is_complete: bool
@@ -181,25 +146,23 @@ class CsvReader:
         line_count = int(records.line_numbers[index]) + records.get_text(index).count("\n")
         return line_count, tuple(records.get_cells(index))
 
-    def _split_at_headers(self, records: Records) -> Iterator[Records]:
-        """Yield the records between headers. `titles` of the state belong to the last result."""
-        delimiter, start = str(self._state.delimiter), 0
-        may_be_header = ~match_cells(records.texts, rf'(^|\x{ord(delimiter):02x})[\s"]*\d')
-        index = next((index for index, title in enumerate(self._state.titles) if title), 0)
-        first_cells = pc.utf8_lower(records.get_column(index))
-        may_be_header |= to_numpy(pc.equal(first_cells, self._state.titles[index].lower()))
+    def _split_at_headers(self, records: Records) -> Iterator[Table]:
+        titles, start = self.header or (), 0
+        layout = self._find_layout(titles)
+        assert layout is not None
+        may_be_header = ~match_cells(records.texts, rf'(^|\x{ord(self._delimiter):02x})[\s"]*\d')
+        index = next((index for index, title in enumerate(titles) if title), 0)
+        may_be_header |= to_numpy(pc.equal(pc.utf8_lower(records.get_column(index)), titles[index].lower()))
         for index in np.flatnonzero(may_be_header).tolist():
-            titles = records.get_cells(index)
-            if self._find_layout(delimiter, titles):
-                yield records[start:index]
-                start = index + 1
-                self._update_state(titles=tuple(titles))
-            elif is_influx_header(titles):
+            if next_layout := self._find_layout(cells := tuple(records.get_cells(index))):
+                yield Table(layout, titles, records[start:index])
+                layout, titles, start, self.header = next_layout, cells, index + 1, cells
+            elif is_influx_header(cells):
                 raise UnknownHeaderError(
                     f"{self._source_name}, line {records.line_numbers[index]}: the schema has no layout with "
-                    f"the columns {titles}"
+                    f"the columns {list(cells)}"
                 )
-        yield records[start:]
+        yield Table(layout, titles, records[start:])
 
     def _convert_table(self, table: Table) -> Rows:
         converter = TableConverter(self._source_name, self._schema, *table)

@@ -17,7 +17,6 @@ from livestage.feed.schema import SchemaError, format_setting
 MAX_RECORD_CHARACTERS = 1 << 20
 
 Mask = NDArray[np.bool_]
-DecoderState = tuple[bytes, int, bool]
 
 csv.field_size_limit(max(csv.field_size_limit(), MAX_RECORD_CHARACTERS))
 
@@ -72,15 +71,9 @@ class SplitText(NamedTuple):
 class TextDecoder:
     """Translates all line terminators. A carriage return ends its line without waiting for the next byte."""
 
-    def __init__(self, source_name: str, encoding: str, state: DecoderState | None = None) -> None:
+    def __init__(self, source_name: str, encoding: str) -> None:
         self._source_name, self._encoding = source_name, encoding
         self._decoder, self._is_after_return = codecs.getincrementaldecoder(encoding)(), False
-        if state is not None:
-            self._decoder.setstate(state[:2])
-            self._is_after_return = state[2]
-
-    def get_state(self) -> DecoderState:
-        return (*self._decoder.getstate(), self._is_after_return)
 
     def decode_bytes(self, data: bytes, is_end: bool) -> str:
         try:

@@ -1,30 +1,23 @@
 """Completes a schema from a sample. Each unset key gets the only reading that fits, or is refused."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import replace
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Sequence
 
 import pyarrow as pa
 from msgspec import structs
 
-from livestage.feed.column_names import is_influx_header
 from livestage.feed.csv_reader import numbers
-from livestage.feed.csv_reader.conversion import TableConverter, create_decimal_error
+from livestage.feed.csv_reader.conversion import create_decimal_error
 from livestage.feed.csv_reader.dates import COMPACT_DATE
 from livestage.feed.csv_reader.records import match_cells
 from livestage.feed.notices import Notices
-from livestage.feed.proposer.exports import propose_label_roles
 from livestage.feed.proposer.names import COMMENT_NAME, TIME_NAME
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES as MAX_SAMPLE_BYTES
 from livestage.feed.proposer.samples import LayoutSample, Sampler, select_probes
 from livestage.feed.proposer.samples import SampleFile as SampleFile
 from livestage.feed.proposer.summaries import propose_summary_rows, select_required_column
-from livestage.feed.proposer.time_columns import has_dates, propose_times
 from livestage.feed.proposer.time_formats import detect_time_ranges, propose_date_formats
-from livestage.feed.rows import Rows
 from livestage.feed.schema import (
-    INDEX_FORMAT,
     Layout,
     Notation,
     Role,
@@ -35,20 +28,8 @@ from livestage.feed.schema import (
 )
 from livestage.feed.schema_options import resolve_names
 
-
-class SampleRows(NamedTuple):
-    """The sampled rows of one file, or of one table in it."""
-
-    rows: Rows
-    """`table` has each column without a stated role as float64 if its cells are numbers, and else as text."""
-    cells: pa.Table
-    """The same columns as trimmed text."""
-    titles: tuple[str, ...]
-    """The header as in the file."""
-
-
-SeriesProposer = Callable[[Schema, Sequence[SampleRows], Notices], Schema]
-"""Gives each column of the samples that is not in `Schema.columns` a role, and sets the keys of series."""
+SeriesProposer = Callable[[Schema, Sequence[LayoutSample], Notices], Schema]
+"""Completes the layouts of the samples, gives each of their columns a role, and sets the keys of series."""
 
 
 def propose_schema(
@@ -69,16 +50,11 @@ def propose_schema(
     known_headers = {(item.delimiter, item.names) for item in map(stated.resolve_layout, stated.layouts)}
     for sample in samples:
         sample.layout = schema.resolve_layout(sample.layout)
-        is_new = (sample.layout.delimiter, sample.layout.names) not in known_headers
+        sample.is_new = (sample.layout.delimiter, sample.layout.names) not in known_headers
         if propose_series is None:
-            schema = _propose_row_layout(sample, schema, is_new)
-        else:
-            schema = _propose_series_layout(sample, schema, is_new)
-        schema = _store_layout(schema, sample.layout)
+            schema = store_layout(_propose_row_layout(sample, schema), sample.layout)
     if propose_series is not None and samples:
-        schema = propose_series(
-            schema, [rows for item in samples for rows in _convert_sample(item, schema)], notices
-        )
+        schema = propose_series(schema, samples, notices)
     sampler.check_unread_files(schema)
     if propose_series is None:
         names = [name for name, role in schema.columns.items() if role is Role.IGNORE]
@@ -87,7 +63,7 @@ def propose_schema(
     return schema
 
 
-def _store_layout(schema: Schema, resolved: Layout) -> Schema:
+def store_layout(schema: Schema, resolved: Layout) -> Schema:
     """Copy the keys that are not set for all layouts to each layout with the header of `resolved`."""
     keys = [
         key for key in Notation.__struct_fields__ if getattr(schema, key) is None and key != "header_line"
@@ -102,7 +78,7 @@ def _store_layout(schema: Schema, resolved: Layout) -> Schema:
     return structs.replace(schema, layouts=layouts)
 
 
-def _propose_row_layout(sample: LayoutSample, schema: Schema, is_new: bool) -> Schema:
+def _propose_row_layout(sample: LayoutSample, schema: Schema) -> Schema:
     layout, stated_roles = sample.layout, schema.columns
     roles = {
         name: stated_roles.get(name) or (_infer_row_role(sample, name) if title else Role.IGNORE)
@@ -111,13 +87,13 @@ def _propose_row_layout(sample: LayoutSample, schema: Schema, is_new: bool) -> S
     if (time_names := [n for n, role in roles.items() if role is Role.TIME]) and not layout.time_formats:
         layout = _propose_row_times(sample, schema, time_names)
     schema = structs.replace(schema, columns=stated_roles | roles)
-    if is_new:
+    if sample.is_new:
         number_names = [name for name, role in roles.items() if role is Role.NUMBER]
         candidates = [name for name in roles if TIME_NAME.fullmatch(name)] + time_names
         candidates += [name for name, role in roles.items() if role is Role.TEXT]
         layout = structs.replace(
             layout,
-            decimal=layout.decimal or _propose_decimal(sample, number_names),
+            decimal=layout.decimal or propose_decimal(sample, number_names),
             required_column=layout.required_column or select_required_column(sample, candidates),
         )
         summary_rows = propose_summary_rows(sample, layout.required_column)
@@ -156,7 +132,7 @@ def _infer_row_role(sample: LayoutSample, name: str) -> Role:
     """The reader refuses the cells that differ from most, and names the keys for both readings."""
     kinds, is_comment = sample.count_kinds(name), COMMENT_NAME.fullmatch(name) is not None
     probes = sample.list_probes(name) if TIME_NAME.fullmatch(name) else []
-    if has_dates(sample, name) or (probes and all(map(COMPACT_DATE.fullmatch, probes))):
+    if sample.has_dates(name) or (probes and all(map(COMPACT_DATE.fullmatch, probes))):
         return Role.TIME
     if is_comment:
         return Role.NUMBER if kinds.keys() == {"number"} else Role.TEXT
@@ -167,54 +143,7 @@ def _infer_row_role(sample: LayoutSample, name: str) -> Role:
     )
 
 
-def _propose_series_layout(sample: LayoutSample, schema: Schema, is_new: bool) -> Schema:
-    """Set the keys of the time and of numbers, and the roles that the kind of export states."""
-    if is_new or not (sample.layout.time_column and sample.layout.time_formats):
-        sample.layout = propose_times(sample, schema)
-    layout = sample.layout
-    names = [name for name in layout.names if name not in (*layout.list_time_parts(), layout.time_index)]
-    roles = propose_label_roles(sample, names, schema)
-    for name in names:
-        is_named = name in (*(schema.id_columns or ()), *(schema.value_columns or ()))
-        is_other_time = TIME_NAME.fullmatch(name.removesuffix("_raw")) and name != "slot"
-        has_title = layout.header[layout.names.index(name)]
-        if not is_named and name not in roles and (is_other_time or not has_title or has_dates(sample, name)):
-            roles[name] = Role.IGNORE
-        if is_other_time and len(names) == 1 and not has_dates(sample, name):
-            roles[name] = Role.VALUE  # Such as the `time_ms` of a ping.
-    roles |= {name: Role.IGNORE if role is Role.TEXT else role for name, role in schema.columns.items()}
-    if is_new:
-        value_names = [name for name in names if _has_values(sample, name, schema, roles)]
-        value_names = [name for name in value_names if name in (schema.value_columns or value_names)]
-        value_names += [str(layout.time_column)] if layout.time_formats == (INDEX_FORMAT,) else []
-        # A summary may have a number in a numeric time column, but has no date.
-        dated = [
-            name
-            for name in names
-            if has_dates(sample, name) and not has_dates(sample, str(layout.time_column))
-        ]
-        sample.layout = structs.replace(
-            layout,
-            decimal=layout.decimal or _propose_decimal(sample, value_names),
-            has_text_values=layout.has_text_values or is_influx_header(layout.header) or None,
-            required_column=layout.required_column
-            or (select_required_column(sample, dated) if dated else None),
-        )
-    return structs.replace(schema, columns=roles)
-
-
-def _has_values(sample: LayoutSample, name: str, schema: Schema, roles: dict[str, Role]) -> bool:
-    """Whether the column `name` is read as numbers, in which words are gaps."""
-    if name in roles:
-        return roles[name] not in (Role.ID, Role.ATTRIBUTE, Role.IGNORE)
-    if name in (schema.value_columns or ()) or (name == "value" and is_influx_header(sample.layout.header)):
-        return True
-    kinds = sample.count_kinds(name)
-    is_numeric = not kinds or kinds["number"] + kinds["quantity"] > kinds["text"] + kinds["date"]
-    return is_numeric and name not in (schema.id_columns or ())
-
-
-def _propose_decimal(sample: LayoutSample, names: Sequence[str]) -> str | None:
+def propose_decimal(sample: LayoutSample, names: Sequence[str]) -> str | None:
     """Return the mark that most deciding cells have, or `None` if there are none or the files differ."""
     delimiter, votes, ambiguous = sample.layout.delimiter, [Counter[str]() for _ in sample.tables], None
     for name in names:
@@ -234,27 +163,3 @@ def _propose_decimal(sample: LayoutSample, names: Sequence[str]) -> str | None:
     if ambiguous and not marks:
         raise create_decimal_error(sample.locate_cell(*ambiguous), SampleTooSmallError)
     return marks.pop() if len(marks) == 1 else None
-
-
-def _convert_sample(sample: LayoutSample, schema: Schema) -> Iterator[SampleRows]:
-    """Yield the rows that have a valid time. Raise the reader's error if most rows have none."""
-    layout = sample.layout
-    names = [name for name in layout.names if name not in layout.list_time_parts()]
-    names = [name for name in names if schema.columns.get(name) is not Role.IGNORE]
-    value_names = [name for name in names if _has_values(sample, name, schema, schema.columns)]
-    text_schema = structs.replace(schema, columns=schema.columns | dict.fromkeys(names, Role.ID))
-    for item in sample.tables:
-        converter = TableConverter(item.file.name, text_schema, layout, item.table.titles, item.table.records)
-        rows = converter.create_rows()
-        if 2 * len(rows) < len(item.table.records) and schema.on_invalid == "stop":
-            converter.check_rows()
-        cells = rows.table
-        columns = dict(zip(cells.column_names, cells.columns, strict=True))
-        for name in value_names if not rows.is_time_table else ():
-            texts = columns[name].combine_chunks()
-            columns[name] = numbers.parse_numbers(
-                texts, layout.decimal, layout.delimiter, schema.missing
-            ).values
-        table = pa.table(columns)
-        if len(rows):
-            yield SampleRows(replace(rows, table=table, stem=item.file.stem), cells, item.table.titles)

@@ -22,6 +22,7 @@ from livestage.feed.csv_reader.reader import CsvReader, Table
 from livestage.feed.csv_reader.records import Mask, TextDecoder, match_cells
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.headers import FoundHeader, find_header
+from livestage.feed.proposer.names import PORT_NAME
 from livestage.feed.schema import (
     Layout,
     SampleTooSmallError,
@@ -64,6 +65,8 @@ class LayoutSample:
     layout: Layout
     missing_cells: tuple[str, ...]
     tables: list[SampleTable] = field(default_factory=list)
+    is_new: bool = True
+    """False if the layout is from a stated or stored schema."""
     _cells: dict[str, pa.Array] = field(default_factory=dict)
     _kinds: dict[str, Counter[str]] = field(default_factory=dict)
 
@@ -109,6 +112,10 @@ class LayoutSample:
             kinds["quantity" if kinds["quantity"] else "text"] += generation_count
             self._kinds[name] = +kinds
         return self._kinds[name]
+
+    def has_dates(self, name: str) -> bool:
+        kinds = self.count_kinds(name)
+        return 2 * kinds["date"] > kinds.total() - kinds["label"] and not PORT_NAME.fullmatch(name)
 
     def locate_cell(self, name: str, cell: str) -> str:
         """Return the start of a message about the first occurrence of `cell`."""

@@ -43,11 +43,6 @@ _DEFINITE_REGION_CODE = re.compile(r"(?!AK|AS|AZ|GU|HI|PR|VI|UK)[A-Z][A-SU-Z]")
 """A time zone's abbreviation ends with T. The excluded states and territories stand for their zones."""
 
 
-def has_dates(sample: LayoutSample, name: str) -> bool:
-    kinds = sample.count_kinds(name)
-    return 2 * kinds["date"] > kinds.total() - kinds["label"] and not patterns.PORT_NAME.fullmatch(name)
-
-
 def propose_times(sample: LayoutSample, schema: Schema) -> Layout:
     """Return the layout of `sample` with all keys of the time."""
     layout = sample.layout
@@ -94,9 +89,9 @@ def _has_numbers(sample: LayoutSample, name: str) -> bool:
 def _find_time_index(sample: LayoutSample, schema: Schema) -> str | None:
     """A time table has only a date and an index, which rises with it."""
     names = sample.layout.names
-    if len(names) != 2 or sum(has_dates(sample, name) for name in names) != 1:
+    if len(names) != 2 or sum(sample.has_dates(name) for name in names) != 1:
         return None
-    name = next(name for name in names if not has_dates(sample, name))
+    name = next(name for name in names if not sample.has_dates(name))
     if not (patterns.TIME_NAME.fullmatch(name) or name == schema.time_column) or name in (
         schema.value_columns or ()
     ):
@@ -110,7 +105,7 @@ def _find_time_index(sample: LayoutSample, schema: Schema) -> str | None:
 
 def _select_time_column(sample: LayoutSample, names: Sequence[str]) -> str:
     candidates = (
-        [name for name in names if has_dates(sample, name)]
+        [name for name in names if sample.has_dates(name)]
         or [name for name in names if patterns.TIME_NAME.fullmatch(name) and _has_numbers(sample, name)]
         or [
             n
