@@ -6,6 +6,7 @@ import numpy as np
 
 from livestage.client.errors import ConflictError
 from livestage.compute.model import PipelineModel
+from livestage.feed.files.csv_input import ReadOptions
 from livestage.feed.files.identity import Declarations
 from livestage.feed.notices import Notices
 from livestage.feed.producer import StreamOptions, feed_stream, open_state
@@ -119,9 +120,11 @@ def feed_source(
     directories = [(state_directory, None), *predecessors] if state_directory else []
     options = StreamOptions(
         schema or Schema(**keys),
-        None if isinstance(batcher, RowBatcher) else propose_series,
-        should_follow,
-        Declarations(tuple(new_files), tuple(continued_files)),
+        ReadOptions(
+            None if isinstance(batcher, RowBatcher) else propose_series,
+            should_follow,
+            Declarations(tuple(new_files), tuple(continued_files)),
+        ),
         ResumeOptions(should_discard, should_forget, cluster.iterate_cursors),
         [(directory / STATE_NAME, sequence) for directory, sequence in directories],
     )

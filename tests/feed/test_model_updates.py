@@ -256,7 +256,7 @@ def test_steps_of_an_unconfirmed_size_stop_until_it_is_stated(run_feed):
     options = ["--rows-per-batch", "5", "--earlier-batches"]
     with pytest.raises(InvalidInputError, match="pass --earlier-batches 2xROWS"):
         run_feed(client, "--steps", "3", *options[:2])
-    for text, message in (("2", "expected COUNTxROWS"), ("3x2", "has submitted 2")):
+    for text, message in (("2", "expected COUNTxROWS"), ("3x2", "expected at most 2")):
         with pytest.raises(InvalidInputError, match=message):
             run_feed(client, "--steps", "3", *options, text)
     for step_count in "34":

@@ -192,7 +192,7 @@ def test_corrupt_state_file_is_refused_and_can_be_deleted(trial, damage):
 def test_state_file_of_a_later_version_is_refused(trial):
     trial.state_path.parent.mkdir()
     sqlite3.connect(trial.state_path).execute("PRAGMA user_version = 2").connection.close()
-    with pytest.raises(InvalidInputError, match="has format version 2, expected 1"):
+    with pytest.raises(InvalidInputError, match="has version 2, expected 1"):
         trial.run_feed()
 
 

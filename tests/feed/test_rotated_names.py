@@ -7,7 +7,8 @@ import pytest
 
 from livestage.feed.source import SourceChangedError
 from livestage.protocol.errors import InvalidInputError
-from tests.feed.receivers import HEADER, append_text, format_rows
+from tests.feed.csv_files import write_table
+from tests.feed.receivers import HEADER, FakeCluster, ValueModel, append_text, feed_source, format_rows
 from tests.feed.trials import compress_file, copy_and_truncate, replace_file
 
 
@@ -160,3 +161,36 @@ def test_file_takes_no_header_from_a_part_that_is_nearer_to_another_writer(trial
     path.write_text("value,time\n" + text)
     trial.run_feed()
     assert sorted(trial.list_indices()) == list(range(40))
+
+
+@pytest.mark.parametrize("has_headers", [True, False])
+@pytest.mark.parametrize(
+    ("suffixes", "times"),
+    [
+        ([".10", ".2", ".1", ""], [3, 4, 2, 1]),
+        ([".3", ".2", ".1", ""], [4, 3, 2, 1]),
+        ([".3", ".2", ".1", ""], [1, 1, 1, 1]),
+        (["-20240130", "-20240131", "-20240201", ""], [3, 1, 2, 4]),
+        ([".1", ".2", ".3", ""], [1, 2, 3, 4]),
+        (["_1", "_2", "_3", ""], [1, 2, 2, 4]),
+    ],
+    ids=["unordered_copy", "ordered_copy", "equal_times", "dates", "upward_rotation", "upward_with_a_tie"],
+)
+def test_rotated_parts_are_read_oldest_first(tmp_path, suffixes, times, has_headers):
+    for index, (suffix, time_s) in enumerate(zip(suffixes, times, strict=True)):
+        path = tmp_path / f"a.csv{suffix}"
+        path.write_text(HEADER * (has_headers or not index) + format_rows(4 * index, 4 * index + 4))
+        os.utime(path, (time_s, time_s))
+    feed_source(tmp_path, cluster := FakeCluster())
+    assert cluster.list_values() == list(range(1000, 1016))
+
+
+def test_columns_keep_the_order_of_the_first_file_across_restarts(tmp_path, monkeypatch):
+    monkeypatch.setattr(ValueModel, "build_batch", lambda _, frame: {"value": frame.to_numpy("int64")[:, 0]})
+    (spool := tmp_path / "spool").mkdir()
+    cluster = FakeCluster()
+    for index in range(4):
+        rows = [(value, -1)[:: -1 if index else 1] for value in range(6 * index, 6 * index + 6)]
+        write_table(spool / f"{index}.csv", "drops,load" if index else "load,drops", rows)
+        feed_source(spool, cluster, tmp_path / "state")
+    assert cluster.list_values() == list(range(24))

@@ -1,6 +1,5 @@
 """`livestage feed` and `livestage evaluate` against a running cluster."""
 
-import gc
 import itertools
 import os
 import re
@@ -21,7 +20,6 @@ from livestage.client.client import Client
 from livestage.forecasting.jobs import create_forecaster_job
 from livestage.protocol.batches import decode_batch, encode_batch
 from livestage.protocol.config_files import load_config
-from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.inheritance import Inheritance
 from livestage.protocol.job import JobConfig
@@ -67,14 +65,14 @@ def test_killed_feed_of_an_own_model_resumes_with_every_row_once(tmp_path, job):
         assert read_json(*arguments)["resumed_sequence"] == 10
 
         path.write_text(text.replace("\n", "\n0;0;0;0\n", 1))
-        assert "differ from those fed earlier" in run_command(*arguments, exit_code=1).stderr
-        digests = [commit.batch_digest for commit in cluster.client.get_commits(1)]
+        assert "does not start with the 320 rows" in run_command(*arguments, exit_code=1).stderr
+        logged = [decode_batch(bytes(batch)) for _, batch in cluster.client.get_log_entries(1, 10)]
 
     batches = [
         encode_batch({"counters": counters[rows].astype(np.float32), "alarm": alarms[rows]})
         for rows in np.split(np.arange(320), 10)
     ]
-    assert digests == [compute_secure_digest(batch).hex() for batch in batches]
+    assert list(map(encode_batch, logged)) == batches
 
 
 def test_successor_trains_on_exactly_the_rows_after_its_snapshot(tmp_path, job):
@@ -140,7 +138,6 @@ def test_successor_of_a_weights_only_export_continues_a_feed_with_steps(tmp_path
         # The record of a committed step can be trimmed.
         trim_error = InvalidInputError("first_step is 3, but the log starts at step 257")
         monkeypatch.setattr(Client, "wait_for_commit", mock.Mock(side_effect=trim_error))
-        monkeypatch.setattr(gc, "set_threshold", mock.Mock())
         arguments = [*map(str, feed[1:]), "--config", str(cluster.client_config_path)]
         assert CliRunner().invoke(feed_app, arguments).exit_code == 0
 

@@ -271,6 +271,7 @@ def feed_batches(
     is_json: JsonOption = False,
 ) -> None:
     """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""
+    from livestage.feed.files.csv_input import ReadOptions
     from livestage.feed.files.identity import Declarations
     from livestage.feed.files.opening import check_path, open_source
     from livestage.feed.migration import migrate_steps, parse_batch_range
@@ -349,9 +350,8 @@ def feed_batches(
             feed_steps(batches, submitter, steps, tracker.describe_model if client else str, stop)
         else:
             declarations = Declarations(tuple(new_file or ()), tuple(continue_file or ()))
-            options = StreamOptions(
-                stated_schema, proposer, follow, declarations, resume_options, state_paths
-            )
+            reading = ReadOptions(proposer, follow, declarations)
+            options = StreamOptions(stated_schema, reading, resume_options, state_paths)
             stream = feed_stream(path, batcher, submitter, state, options)
             stream.check_usable()
             if row_count := stream.get_waiting_row_count():

@@ -12,26 +12,23 @@ from livestage.feed.batcher import SeriesCursor
 from livestage.feed.source import Position, SourceChangedError
 from livestage.protocol.batches import MAX_CURSOR_BYTES
 
+CURSOR_FORMAT_VERSION = 1
 RECENT_PARTITION_COUNT = 16
 """A cursor has this many positions, or more if its batch has advanced more and they fit."""
 
 
-class _Cursor(Struct, frozen=True, array_like=True):
-    """The tag has the format's version."""
-
-
-class RowsCursor(_Cursor, frozen=True, tag="rows/1"):
+class RowsCursor(Struct, frozen=True, array_like=True, tag=f"rows/{CURSOR_FORMAT_VERSION}"):
     digest: int = 0
     """Of the positions in all partitions."""
     recent: dict[str, Position] = {}
     """The most recently advanced ones, the latest last."""
 
 
-class WindowsCursor(_Cursor, frozen=True, tag="series/1"):
+class WindowsCursor(Struct, frozen=True, array_like=True, tag=f"series/{CURSOR_FORMAT_VERSION}"):
     series: SeriesCursor
 
 
-class StepsCursor(_Cursor, frozen=True, tag="steps/1"):
+class StepsCursor(Struct, frozen=True, array_like=True, tag=f"steps/{CURSOR_FORMAT_VERSION}"):
     start: int
     stop: int
     """The batch's range of rows. It is empty for windows."""

@@ -9,6 +9,8 @@ import contextlib
 import fcntl
 import itertools
 import os
+import re
+import sys
 import zlib
 from base64 import b64decode
 from collections.abc import Iterable, Iterator, Sequence
@@ -30,7 +32,7 @@ from livestage.feed.files.file_source import FileSource
 from livestage.feed.files.identity import create_partition, get_key
 from livestage.feed.files.names import Rotations, get_stem
 from livestage.feed.files.pipe_source import PipeSource
-from livestage.feed.files.scanner import MAX_BLOCK_BYTES, FileScanner
+from livestage.feed.files.scanner import FileScanner
 from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.rows import Rows
 from livestage.feed.schema import INDEX_FORMAT, Role, SchemaError
@@ -132,9 +134,8 @@ def parse_read_log(path: Path, last_sequence: int) -> ReadLog | None:
 def _parse_version_1(lines: Sequence[bytes], last_sequence: int) -> ReadLog:
     files: dict[str, LoggedFile] = {}
     batches = [msgspec.json.decode(line, type=tuple[int, list[tuple[str, int, bytes]]]) for line in lines]
-    for name, count, digest in (
-        item for number, items in batches if number <= last_sequence for item in items
-    ):
+    ranges = (item for sequence, items in batches if sequence <= last_sequence for item in items)
+    for name, count, digest in ranges:
         file = files.setdefault(name, LoggedFile(name))
         file.submitted_count += count
         file.ranges.append((count, digest))
@@ -165,9 +166,7 @@ def _parse_checkpoint(checkpoint: dict[str, Any], updates: list[Any], last_seque
 
 def _extend_checksums(checksums: list[int], columns: Columns) -> list[int]:
     arrays = (columns[name] for name in sorted(columns))
-    data = (
-        "\0".join([*array, ""]).encode() if array.dtype == object else array.tobytes() for array in arrays
-    )
+    data = ("\0".join([*a, ""]).encode() if a.dtype == object else a.tobytes() for a in arrays)
     return list(map(zlib.crc32, data, itertools.chain(checksums, itertools.repeat(0))))
 
 
@@ -204,26 +203,24 @@ class Migration:
         self._removed_files: list[LoggedFile] = []
         self._has_misread_times = False
 
-    def run(self, log: ReadLog | None) -> None:
-        """The state changes only if it succeeds, and a crash only repeats it."""
+    def run(self, log: ReadLog | None) -> str:
+        """Return the cursor. The state changes only if it succeeds, and a crash only repeats it."""
         self._state.clear_progress()
         self._prepare_schema(log)
         cursor: Cursor
+        log = log if log and log.is_complete else None
         if isinstance(batcher := self._batcher, SeriesBatcher):
             batcher.resume_stream(SeriesCursor(), (), self._source.schema)
-            series = (
-                self._convert_series(batcher, log)
-                if log and log.is_complete
-                else self._count_batches(batcher)
-            )
+            series = self._convert_series(batcher, log) if log else self._count_batches(batcher)
             cursor = WindowsCursor(series)
         else:
-            self._convert_files(log) if log and log.is_complete else self._compare_batches(batcher)
+            self._convert_files(log) if log else self._compare_batches(batcher)
             cursor, evicted = self._table.create_cursor()
             self._state.write_positions(self._sequence, evicted)
         self._state.properties.schema = self._source.schema
-        self._state.properties.base_cursor = self._sequence, encode_cursor(cursor)
+        self._state.properties.base_cursor = self._sequence, (text := encode_cursor(cursor))
         self._state.commit()
+        return text
 
     def _prepare_schema(self, log: ReadLog | None) -> None:
         """The log's options set the keys, and so do its roles if the files still have their columns."""
@@ -231,10 +228,8 @@ class Migration:
         if log and log.checkpoint:
             source.schema = override_keys(create_stated_schema(**log.checkpoint["options"]), source.schema)
             stored = log.checkpoint["batcher_state"][1]
-            if (
-                self._is_series != ("observations" in stored or any(len(item) > 5 for item in stored))
-                and stored
-            ):
+            has_series = isinstance(stored, dict) or any(len(item) > 5 for item in stored)
+            if stored and has_series != self._is_series:
                 raise SourceChangedError("the read log is that of another kind of model")
             if not self._is_series:
                 parts = [*map(LoggedRows.decode, stored), *(r for f in log.files for r in f.unsubmitted_rows)]
@@ -272,8 +267,7 @@ class Migration:
     def _count_batches(self, batcher: SeriesBatcher) -> SeriesCursor:
         """Without a read log, the first rows of the source count as those of the job's batches."""
         positions, count = dict[str, Position](), 0
-        for chunk in itertools.takewhile(lambda item: item is not None, self._source.read_chunks(positions)):
-            assert chunk is not None
+        for chunk in ChunkQueue(self._source.read_chunks(positions)).take_rows(sys.maxsize):
             positions[chunk.partition] = chunk.get_position()
             for _, cursor in batcher.add_rows(chunk.rows, self._source.schema):
                 if (count := count + 1) == self._sequence:
@@ -286,9 +280,7 @@ class Migration:
         self._convert_files(log)
         stored = log.checkpoint["batcher_state"][1] if log.checkpoint else []
         if self._has_misread_times:
-            batcher.notices.report_once(
-                "the earlier release misread the times, so its observations are dropped"
-            )
+            batcher.notices.report_once("the read log has misread times, so its observations are dropped")
             stored = []
         for key, role, id_names, _, *arrays in stored["observations"] if isinstance(stored, dict) else stored:
             times, values = (np.frombuffer(b64decode(array), np.float64) for array in arrays[:2])
@@ -299,7 +291,7 @@ class Migration:
             if role == "value" and (stems or not has_stem):
                 stem, cells = stems[-1] if has_stem else None, dict(zip(id_names, ids, strict=True))
                 batcher.import_observations(cells, stem, column, times[is_valid], values[is_valid], schema)
-        self._state.write_series({}, batcher.encode_state)
+        self._state.write_series({}, batcher.encode_state())
         self._store_unsubmitted_rows()
         return batcher.get_cursor()
 
@@ -335,7 +327,7 @@ class Migration:
     def _continue_files(self, source: FileSource, logged_files: Sequence[LoggedFile]) -> None:
         files, declarations = list_files(source.path, source.notices), source.options.declarations
         self._rotations = Rotations([*files, *(logged.name for logged in logged_files)])
-        groups = self._rotations.sort_names({name: file.modification_time_ns for name, file in files.items()})
+        groups = self._rotations.sort_names(files)
         inode_names = {file.signature.inode: name for name, file in files.items()}
         logged_names = {logged.name for logged in logged_files if not logged.is_removed()}
         new_names, unmatched = [name for name in files if name not in logged_names], []
@@ -350,15 +342,14 @@ class Migration:
                 unmatched.append((logged, related))
         for logged, related in unmatched:
             # A part that the log lacks is from a later rotation.
-            is_rotated = not self._rotations.is_rotated(logged.name)
-            names = [
-                n for n in related if n in files and (n == logged.name or (is_rotated and n in new_names))
-            ]
-            names = [] if logged.is_removed() else [n for n in names if not declarations.is_new(n)]
-            declared = [
-                name for name in files if declarations.is_continued(name) and name in (*names, *new_names)
-            ]
-            if name := next(iter(declared or (names if self._is_series and logged.ranges else ())), None):
+            parts = () if self._rotations.is_rotated(logged.name) else set(new_names)
+            names = [n for n in related if n in files and (n == logged.name or n in parts)]
+            names = [name for name in names if not declarations.is_new(name)]
+            renamed = [name for name in declarations.continued_files if name in files and name in new_names]
+            declared = [*filter(declarations.is_continued, names), *renamed]
+            if logged.is_removed():
+                self._removed_files.append(logged)
+            elif name := next(iter(declared or (names if self._is_series and logged.ranges else ())), None):
                 self._continue_file(logged, files.pop(name))
             elif names and not self._is_series and any(next(self._read_file(files[n]), None) for n in names):
                 raise _create_changed_error(names[0], logged)
@@ -379,10 +370,8 @@ class Migration:
             return bool(logged.position) and self._has_anchor(logged.position[4], file)
         checksum = 0
         with open_file(file) as opened:
-            for offset in range(0, content[0], MAX_BLOCK_BYTES):
-                checksum = zlib.crc32(
-                    opened.read_bytes(offset, min(MAX_BLOCK_BYTES, content[0] - offset)), checksum
-                )
+            for block in opened.iterate_blocks(content[0]):
+                checksum = zlib.crc32(block, checksum)
         return bool(checksum == content[1])
 
     def _has_anchor(self, anchor: list[Any] | None, file: ListedFile) -> bool:
@@ -400,9 +389,8 @@ class Migration:
             hasher = blake3.blake3()
             for name in sorted(parts[0] if parts else ()):
                 values = np.concatenate([part[name] for part in parts])
-                hasher.update(
-                    msgspec.json.encode(values.tolist()) if values.dtype == object else values.tobytes()
-                )
+                is_text = values.dtype == object
+                hasher.update(msgspec.json.encode(values.tolist()) if is_text else values.tobytes())
             if hasher.digest(_V1_DIGEST_BYTES) != digest:
                 return False
         for chunk in queue.take_rows(0 if logged.ranges else logged.submitted_count):
@@ -438,10 +426,10 @@ class Migration:
         records = anchor and anchor[1][0]
         if not (anchor and records and not records[4] and self._has_anchor(anchor, file)):
             return 0
-        scanner, size = self._create_scanner(file), anchor[0][0]
+        scanner = self._create_scanner(file)
         with open_file(file) as opened:
-            for offset in range(0, size, MAX_BLOCK_BYTES):
-                scanner.scan_bytes(opened.read_bytes(offset, min(MAX_BLOCK_BYTES, size - offset)))
+            for block in opened.iterate_blocks(anchor[0][0]):
+                scanner.scan_bytes(block)
         return int(scanner.position.offset - anchor[2][0])
 
     def _add_submitted_chunk(self, chunk: Chunk) -> None:
@@ -461,11 +449,8 @@ class Migration:
     def _store_unsubmitted_rows(self) -> None:
         parts = (rows for file in self._removed_files for rows in file.unsubmitted_rows)
         for index, rows in enumerate(map(self._convert_rows, parts)):
-            offsets = np.arange(1, len(rows) + 1)
-            partition = f"removed-{self._sequence}-{index}"
-            self._state.append_chunk(
-                Chunk(partition, Position(), rows, offsets, np.zeros(len(rows), np.uint64))
-            )
+            offsets, partition = np.arange(1, len(rows) + 1), f"removed-{self._sequence}-{index}"
+            self._state.append_chunk(Chunk(partition, Position(), rows, offsets, offsets.astype(np.uint64)))
 
     def _convert_rows(self, logged: LoggedRows) -> Rows:
         schema, times, names = self._source.schema, None, list(logged.columns)
@@ -474,29 +459,18 @@ class Migration:
             times = self._convert_times(logged.columns[time_name])
             logged, times = logged.select_rows(np.isfinite(times)), times[np.isfinite(times)]
             names = [name for name in names if schema.columns.get(name, Role.IGNORE) is not Role.IGNORE]
-        arrays = {
-            name: pa.array(logged.columns[name], from_pandas=logged.columns[name].dtype.kind == "M")
-            for name in names
-        }
-        return Rows(
-            logged.source_name,
-            logged.line_numbers,
-            pa.table(arrays),
-            times,
-            has_dates=schema.has_dates(),
-            is_time_table="time_index" in logged.roles.values(),
-            stem=get_stem(logged.source_name),
-        )
+        arrays = {name: logged.columns[name] for name in names}
+        table = pa.table({name: pa.array(a, from_pandas=a.dtype.kind == "M") for name, a in arrays.items()})
+        rows = Rows(logged.source_name, logged.line_numbers, table, times, schema.has_dates())
+        is_time_table = "time_index" in logged.roles.values()
+        return replace(rows, is_time_table=is_time_table, stem=get_stem(logged.source_name))
 
     def _convert_times(self, times: np.ndarray) -> np.ndarray:
         """Return Unix seconds or indices. The log has dates, or numbers as the files had them."""
         if times.dtype.kind == "M":
             return np.where(np.isnat(times), np.nan, times.astype(np.int64) / 1e6)
-        schema = self._source.schema
-        formats = {
-            item for layout in schema.layouts for item in schema.resolve_layout(layout).time_formats or ()
-        }
-        if INDEX_FORMAT in formats:
+        layouts = map(self._source.schema.resolve_layout, self._source.schema.layouts)
+        if any(INDEX_FORMAT in (layout.time_formats or ()) for layout in layouts):
             return times
         return np.asarray(np.fmax.reduce([NUMERIC_FORMATS[name](times) for name in ("unix", "spreadsheet")]))
 
@@ -517,18 +491,14 @@ def migrate_stream(
     state: FeedState,
     state_paths: Sequence[tuple[Path, int | None]],
 ) -> str | None:
-    """Return the cursor of a last batch that has none, or `None` for a new producer.
-
-    See `StreamOptions.state_paths`.
-    """
+    """Return the cursor of a last batch that has none, or `None` for a new producer."""
     sequence, base = submitter.progress.last_sequence, state.properties.base_cursor
-    if base is None or base[0] != sequence:
-        log = _find_read_log(state_paths, sequence)
-        if not sequence and (state.properties.schema or not (log and log.is_complete and log.files)):
-            return None
-        Migration(source, batcher, submitter, state).run(log)
-    assert state.properties.base_cursor is not None
-    return state.properties.base_cursor[1]
+    if base is not None and base[0] == sequence:
+        return base[1]
+    log = _find_read_log(state_paths, sequence)
+    if not sequence and (state.properties.schema or not (log and log.is_complete and log.files)):
+        return None
+    return Migration(source, batcher, submitter, state).run(log)
 
 
 def _find_read_log(state_paths: Sequence[tuple[Path, int | None]], sequence: int) -> ReadLog | None:
@@ -541,12 +511,9 @@ def _find_read_log(state_paths: Sequence[tuple[Path, int | None]], sequence: int
 
 
 def parse_batch_range(text: str) -> tuple[int, int]:
-    parts = text.split("x")
-    if len(parts) != 2 or not all(
-        part.isascii() and part.isdigit() and 0 < len(part.lstrip("0")) < 19 for part in parts
-    ):
+    if not (match := re.fullmatch(r"([1-9][0-9]{0,17})x([1-9][0-9]{0,17})", text)):
         raise InvalidInputError(f"--earlier-batches is {text!r}, expected COUNTxROWS, such as 100x32")
-    return int(parts[0]), int(parts[1])
+    return int(match[1]), int(match[2])
 
 
 def migrate_steps(
@@ -561,9 +528,7 @@ def migrate_steps(
     if not (sequence and size) or submitter.resumed_cursor is not None:
         return 0
     if (stated_count := sum(count for count, _ in stated_ranges)) > sequence:
-        raise InvalidInputError(
-            f"--earlier-batches has {stated_count} batches, but the producer has submitted {sequence}"
-        )
+        raise InvalidInputError(f"--earlier-batches has {stated_count} batches, expected at most {sequence}")
     ranges, paths = list(stated_ranges), (path.with_suffix(BATCH_SIZES_SUFFIX) for path in state_paths)
     if not ranges and (path := next(filter(os.path.exists, paths), None)):
         try:
@@ -579,9 +544,8 @@ def migrate_steps(
         stop = start + row_count
     if stated_ranges or (ranges and has_earlier_model):
         return stop
-    if stop <= batches.row_count and submitter.has_batch(
-        batches.build_batch(sequence, start, stop), sequence
-    ):
+    batch = batches.build_batch(sequence, start, stop) if stop <= batches.row_count else None
+    if batch and submitter.has_batch(batch, sequence):
         return stop
     raise SourceChangedError(
         f"batch {sequence} of these rows is not the one that an earlier release submitted",

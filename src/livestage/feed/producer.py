@@ -11,10 +11,8 @@ from msgspec import structs
 from livestage.feed.batcher import Batcher, SeriesBatcher
 from livestage.feed.files.access import escape_name
 from livestage.feed.files.csv_input import ReadOptions
-from livestage.feed.files.identity import Declarations
 from livestage.feed.files.opening import create_source
 from livestage.feed.migration import migrate_stream
-from livestage.feed.proposer.proposal import SeriesProposer
 from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.row_stream import RowStream
 from livestage.feed.rows import RejectedRow, append_rejected_rows
@@ -31,9 +29,7 @@ REJECTED_ROWS_SUFFIX = ".rejected.csv"
 
 class StreamOptions(NamedTuple):
     stated_schema: Schema = Schema()
-    propose_series: SeriesProposer | None = None
-    should_follow: bool = False
-    declarations: Declarations = Declarations()
+    reading: ReadOptions = ReadOptions()
     resume: ResumeOptions = ResumeOptions()
     state_paths: Sequence[tuple[Path, int | None]] = ()
     """The producer's state file in this job, and then in each predecessor with its last sequence number."""
@@ -58,21 +54,12 @@ def feed_stream(
     if state.is_inherited and source_path != state.properties.source_path:
         records.clear()  # A successor's new input may reuse the names of the old one.
     state.properties.source_path = source_path
-    on_rejected = (
-        _create_rejection_writer(state.path.with_suffix(REJECTED_ROWS_SUFFIX)) if state.path else None
-    )
-    read_options = ReadOptions(
-        options.propose_series,
-        schema == stored,
-        True,
-        options.should_follow,
-        options.declarations,
-        on_rejected,
-    )
-    source = create_source(path, schema, batcher.notices, read_options, state.index)
-    cursor = submitter.resumed_cursor or migrate_stream(
-        source, batcher, submitter, state, options.state_paths
-    )
+    rejected_path = state.path.with_suffix(REJECTED_ROWS_SUFFIX) if state.path else None
+    on_rejected = _create_rejection_writer(rejected_path) if rejected_path else None
+    reading = options.reading._replace(is_schema_proposed=schema == stored, on_rejected=on_rejected)
+    source = create_source(path, schema, batcher.notices, reading._replace(is_stream=True), state.index)
+    paths = options.state_paths
+    cursor = submitter.resumed_cursor or migrate_stream(source, batcher, submitter, state, paths)
     stream = create_stream(source, batcher, submitter, state, options.resume)
     stream.run(cursor)
     return stream

@@ -107,7 +107,7 @@ class SeriesStream(Stream):
             self._submitter.submit_next(build_batch, lambda _: cursor)  # noqa: B023
 
     def _write_series(self) -> None:
-        self._series_bytes = self._state.write_series(self._read_positions, self.batcher.encode_state)
+        self._series_bytes = self._state.write_series(self._read_positions, self.batcher.encode_state())
         self._state.commit()
         self._stored_chunks, self._chunk_bytes = [], 0
 

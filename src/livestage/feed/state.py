@@ -5,9 +5,12 @@ forecaster's observations from deleted files.
 """
 
 import contextlib
+import itertools
 import os
 import sqlite3
-from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
+from collections import UserDict
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -57,40 +60,26 @@ class _StoredChunk(Struct, frozen=True):
     start: Position
     table: bytes
     """An Arrow stream. A column with a name in `_ARRAY_NAMES` is that array, and `#NAME` has units."""
-    source_name: str
-    stem: str
-    has_dates: bool
-    is_time_table: bool
+    fields: dict[str, Any]
 
 
 _ARRAY_NAMES = ("=offsets", "=digests", "=line_numbers", "=times")
 
 
-class _StoredMapping(MutableMapping[str, Value]):
+class _StoredMapping(UserDict[str, Any]):
     """A table in memory, whose changes the next commit writes."""
 
-    def __init__(self, table: str, items: Iterable[tuple[str, Value]]) -> None:
-        self.table = table
-        self.changed_keys: set[str] = set()
-        self._items = dict(items)
+    def __init__(self, table: str, items: dict[str, Any]) -> None:
+        self.table, self.data, self.changed_keys = table, items, set[str]()
 
-    def __getitem__(self, key: str) -> Value:
-        return self._items[key]
-
-    def __setitem__(self, key: str, value: Value) -> None:
-        if key not in self._items or self._items[key] != value:
-            self._items[key] = value
+    def __setitem__(self, key: str, value: Any) -> None:
+        if key not in self.data or self.data[key] != value:
+            self.data[key] = value
             self.changed_keys.add(key)
 
     def __delitem__(self, key: str) -> None:
-        del self._items[key]
+        del self.data[key]
         self.changed_keys.add(key)
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._items)
-
-    def __len__(self) -> int:
-        return len(self._items)
 
 
 class FeedState:
@@ -107,10 +96,11 @@ class FeedState:
                     with contextlib.closing(self._open_database(other_path)) as other:
                         other.backup(self._database)
                     self.is_inherited = True
-            self.properties = self._read_property("properties", Properties) or Properties()
-            self._stored_properties = self._encode_value(self.properties)
-            self._records = _StoredMapping("files", self._read_items("files", FileRecord))
-            self._heads = _StoredMapping[int | None]("heads", self._read_items("heads", int | None))
+            self._encoded = self._read_table("properties", bytes)
+            encoded = self._encoded.get("properties")
+            self.properties = msgspec.msgpack.decode(encoded, type=Properties) if encoded else Properties()
+            self._records = self._read_table("files", FileRecord)
+            self._heads = self._read_table("heads", int | None)
             resources.pop_all()
         self.index = FileIndex(self._records, self._heads)
 
@@ -121,17 +111,13 @@ class FeedState:
         self._database.close()
 
     def commit(self) -> None:
-        if (properties := self._encode_value(self.properties)) != self._stored_properties:
-            self._execute("REPLACE INTO properties VALUES ('properties', ?)", properties)
-            self._stored_properties = properties
-        for mapping in (self._records, self._heads):
+        self._encoded["properties"] = msgspec.msgpack.encode(self.properties)
+        for mapping in (self._encoded, self._records, self._heads):
             for key in mapping.changed_keys:
+                self._execute(f"DELETE FROM {mapping.table} WHERE name = ?", key)
                 if key in mapping:
-                    self._execute(
-                        f"REPLACE INTO {mapping.table} VALUES (?, ?)", key, self._encode_value(mapping[key])
-                    )
-                else:
-                    self._execute(f"DELETE FROM {mapping.table} WHERE name = ?", key)
+                    value = _encode_value(mapping[key])
+                    self._execute(f"INSERT INTO {mapping.table} VALUES (?, ?)", key, value)
             mapping.changed_keys.clear()
         with self._convert_errors():
             self._database.commit()
@@ -147,9 +133,8 @@ class FeedState:
     def read_positions(self, last_sequence: int) -> Iterator[tuple[str, Position]]:
         """Yield those that were stored up to that batch, oldest first. Delete the later ones."""
         self._execute("DELETE FROM positions WHERE sequence > ?", last_sequence)
-        for partition, value in self._execute(
-            "SELECT partition, value FROM positions ORDER BY sequence, rowid"
-        ):
+        rows = self._execute("SELECT partition, value FROM positions ORDER BY sequence, rowid")
+        for partition, value in rows:
             yield partition, self._decode_value(value, Position)
 
     def replace_positions(self, sequence: int, positions: Mapping[str, Position]) -> None:
@@ -159,7 +144,7 @@ class FeedState:
     def write_positions(self, sequence: int, positions: Mapping[str, Position]) -> None:
         for partition, position in positions.items():
             self._execute(
-                "REPLACE INTO positions VALUES (?, ?, ?)", partition, sequence, self._encode_value(position)
+                "REPLACE INTO positions VALUES (?, ?, ?)", partition, sequence, _encode_value(position)
             )
             self._execute(
                 "DELETE FROM positions WHERE partition = ?1 AND sequence < "
@@ -170,7 +155,7 @@ class FeedState:
 
     def append_chunk(self, chunk: Chunk) -> tuple[int, int]:
         """Return its id and its size."""
-        value = b"" if self.path is None else self._encode_value(_encode_chunk(chunk))
+        value = b"" if self.path is None else _encode_value(_encode_chunk(chunk))
         return self._execute("INSERT INTO chunks (value) VALUES (?)", value).lastrowid or 0, len(value)
 
     def read_chunks(self) -> Iterator[tuple[int, Chunk]]:
@@ -189,18 +174,14 @@ class FeedState:
         positions = next(values, None)
         return msgspec.msgpack.decode(positions, type=dict[str, Position]) if positions else {}, values
 
-    def write_series(
-        self, positions: Mapping[str, Position], encode_parts: Callable[[], Iterable[bytes]]
-    ) -> int:
+    def write_series(self, positions: Mapping[str, Position], parts: Iterable[bytes]) -> int:
         """Replace the observations, which include all stored chunks. Return their size."""
         size = 0
         for table in ("series", "chunks"):
             self._execute(f"DELETE FROM {table}")
-        if self.path is not None:
-            for parts in ([msgspec.msgpack.encode(positions)], encode_parts()):
-                for part in parts:
-                    self._execute("INSERT INTO series (value) VALUES (?)", self._encode_value(part))
-                    size += len(part)
+        for part in itertools.chain([msgspec.msgpack.encode(positions)], parts) if self.path else ():
+            self._execute("INSERT INTO series (value) VALUES (?)", _encode_value(part))
+            size += len(part)
         return size
 
     def _open_database(self, path: Path | None) -> sqlite3.Connection:
@@ -219,29 +200,18 @@ class FeedState:
                 for statement in (*_TABLES.split(";"), f"PRAGMA user_version = {STATE_FORMAT_VERSION}"):
                     database.execute(statement)
             elif version != STATE_FORMAT_VERSION:
-                raise InvalidInputError(
-                    f"{path} has format version {version}, expected {STATE_FORMAT_VERSION}"
-                )
+                raise InvalidInputError(f"{path} has version {version}, expected {STATE_FORMAT_VERSION}")
             database.commit()
             resources.pop_all()
         return database
 
-    def _read_property(self, name: str, value_type: type[Value]) -> Value | None:
-        row = self._execute("SELECT value FROM properties WHERE name = ?", name).fetchone()
-        return self._decode_value(row[0], value_type) if row else None
-
-    def _read_items(self, table: str, value_type: Any) -> list[tuple[str, Any]]:
+    def _read_table(self, table: str, value_type: Any) -> _StoredMapping:
         rows = self._execute(f"SELECT name, value FROM {table}")
-        return [(name, self._decode_value(value, value_type)) for name, value in rows]
+        return _StoredMapping(table, {name: self._decode_value(value, value_type) for name, value in rows})
 
     def _execute(self, statement: str, *parameters: object) -> sqlite3.Cursor:
         with self._convert_errors():
             return self._database.execute(statement, parameters)
-
-    def _encode_value(self, value: object) -> bytes:
-        """SQLite has no checksums."""
-        data = msgspec.msgpack.encode(value)
-        return xxhash.xxh3_64_digest(data) + data
 
     def _decode_value(self, value: bytes, value_type: type[Value]) -> Value:
         data = memoryview(value)[_CHECKSUM_BYTES:]
@@ -265,6 +235,11 @@ class FeedState:
         return CorruptDataError(f"{self.path} is corrupt: {reason}. Restore or delete it, and feed again")
 
 
+def _encode_value(value: object) -> bytes:
+    """SQLite has no checksums."""
+    return xxhash.xxh3_64_digest(data := msgspec.msgpack.encode(value)) + data
+
+
 def _encode_chunk(chunk: Chunk) -> _StoredChunk:
     rows = chunk.rows
     arrays = zip(_ARRAY_NAMES, (chunk.offsets, chunk.digests, rows.line_numbers, rows.times), strict=True)
@@ -275,24 +250,15 @@ def _encode_chunk(chunk: Chunk) -> _StoredChunk:
     )
     with pa.ipc.new_stream(sink := pa.BufferOutputStream(), table.schema) as writer:
         writer.write_table(table)
-    data = sink.getvalue().to_pybytes()
-    return _StoredChunk(
-        chunk.partition, chunk.start, data, rows.source_name, rows.stem, rows.has_dates, rows.is_time_table
-    )
+    fields = {name: getattr(rows, name) for name in ("source_name", "stem", "has_dates", "is_time_table")}
+    return _StoredChunk(chunk.partition, chunk.start, sink.getvalue().to_pybytes(), fields)
 
 
 def _decode_chunk(stored: _StoredChunk) -> Chunk:
     table = pa.ipc.open_stream(stored.table).read_all()
     arrays = {name: np.array(table[name]) for name in table.column_names if name.startswith(("=", "#"))}
     offsets, digests, line_numbers = (arrays[name] for name in _ARRAY_NAMES[:-1])
-    rows = Rows(
-        stored.source_name,
-        line_numbers,
-        table.drop_columns(list(arrays)),
-        times=arrays.get(_ARRAY_NAMES[-1]),
-        has_dates=stored.has_dates,
-        is_time_table=stored.is_time_table,
-        units={name[1:]: units for name, units in arrays.items() if name.startswith("#")},
-        stem=stored.stem,
-    )
+    units = {name[1:]: array for name, array in arrays.items() if name.startswith("#")}
+    rows = Rows("", line_numbers, table.drop_columns(list(arrays)), arrays.get("=times"))
+    rows = replace(rows, units=units, **stored.fields)
     return Chunk(stored.partition, stored.start, rows, offsets, digests)

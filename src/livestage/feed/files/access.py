@@ -22,6 +22,7 @@ from livestage.protocol.errors import InvalidInputError
 
 SETTLE_TIME_S = 1.0
 """A file without a visible writer counts as complete once it has been unmodified for this long."""
+_BLOCK_BYTES = 1 << 20
 
 
 class ReadError(InvalidInputError):
@@ -83,6 +84,7 @@ class OpenFile:
 
     def __init__(self, file: ListedFile, resources: contextlib.ExitStack) -> None:
         self._path = file.path
+        self._error: ReadError | None = None
         with self._convert_errors():
             self._raw = resources.enter_context(open(file.path, "rb", buffering=0))  # noqa: SIM115
             if os.fstat(self._raw.fileno()).st_ino != file.signature.inode:
@@ -92,6 +94,8 @@ class OpenFile:
 
     def read_bytes(self, offset: int, size: int) -> bytes:
         """Return fewer bytes only at the end, or before an error, which the next call raises."""
+        if self._error is not None:  # A decompressor's state is undefined after it.
+            raise self._error
         data = bytearray()
         try:
             with self._convert_errors():
@@ -103,8 +107,12 @@ class OpenFile:
         except ReadError as error:
             if not data:
                 raise
-            self._stream = _FailedStream(error)
+            self._error = error
         return bytes(data)
+
+    def iterate_blocks(self, size: int) -> Iterator[bytes]:
+        """Yield the first `size` bytes."""
+        return (self.read_bytes(i, min(_BLOCK_BYTES, size - i)) for i in range(0, size, _BLOCK_BYTES))
 
     def sync_file(self) -> None:
         """Make what was read durable, so that a power loss cannot take submitted rows from the file."""
@@ -123,15 +131,6 @@ class OpenFile:
         except (EOFError, OSError, RuntimeError, lzma.LZMAError, zlib.error, zipfile.BadZipFile) as error:
             action = "read" if isinstance(error, OSError) and error.errno else "decompressed"
             raise ReadError(f"{self._path} cannot be {action}: {error}") from error
-
-
-class _FailedStream(NamedTuple):
-    """A decompressor's state is undefined after an error."""
-
-    error: ReadError
-
-    def seek(self, offset: int) -> None:
-        raise self.error
 
 
 @contextlib.contextmanager

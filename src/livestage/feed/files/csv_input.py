@@ -14,12 +14,12 @@ from livestage.feed.schema import SampleTooSmallError, Schema
 class ReadOptions(NamedTuple):
     propose_series: SeriesProposer | None = None
     """`None` for a model that takes rows."""
+    should_follow: bool = False
+    declarations: Declarations = Declarations()
     is_schema_proposed: bool = False
     """Only a new header extends the schema."""
     is_stream: bool = False
     """The rows are submitted as they are read, so each file is synced first."""
-    should_follow: bool = False
-    declarations: Declarations = Declarations()
     on_rejected: Callable[[list[RejectedRow]], None] | None = None
 
     def is_strict(self) -> bool:

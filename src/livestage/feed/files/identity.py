@@ -87,7 +87,7 @@ class Decision(NamedTuple):
     """The partition is new, and starts after this many rows."""
 
 
-class IdentityRules(NamedTuple):
+class Rules(NamedTuple):
     is_strict: bool
     """False for rows that may be read twice. A file in doubt is then new."""
     is_name_required: bool
@@ -114,7 +114,7 @@ class Identifier:
         positions: Mapping[str, Position],
         names: Collection[str],
         declarations: Declarations,
-        rules: IdentityRules,
+        rules: Rules,
         report: Callable[[str], None],
     ) -> None:
         self._heads = index.heads
@@ -142,10 +142,8 @@ class Identifier:
             self._index_partition(partition, [position.name, *self._earlier_names.get(partition, ())])
 
     def _index_partition(self, partition: str, names: Iterable[str]) -> None:
-        key, is_unheld = (
-            partition[:_KEY_LENGTH],
-            partition in self._earlier_names and partition not in self._holders,
-        )
+        key = partition[:_KEY_LENGTH]
+        is_unheld = partition in self._earlier_names and partition not in self._holders
         for name in names:
             self._partitions[key, self.rotations.get_current_name(name)][partition] = None
         if self._rules.is_strict and (self._heads.get(partition) != 0 or is_unheld):
@@ -182,9 +180,8 @@ class Identifier:
             for name, probe in list(remaining.items()):
                 partition = self.find_match(name, probe)
                 if partition is not None and is_preferred(name, probe, partition):
-                    self.add_holder(
-                        name, partition, probe.head if self._had_partition(name, partition) else None
-                    )
+                    head = probe.head if self._had_partition(name, partition) else None
+                    self.add_holder(name, partition, head)
                     del remaining[name]
 
     def find_match(self, name: str, probe: Probe) -> str | None:
@@ -221,12 +218,9 @@ class Identifier:
                 return Decision(partition)
         if candidates:
             partition = max(reversed(candidates), key=lambda item: self._had_partition(name, item))
-            change = (
-                "lacks some of" if self._is_shorter(probe, partition) else "starts like, but differs from,"
-            )
-            return self._resolve_doubt(
-                name, probe, partition, f"{name} {change} {self._describe_rows(partition)}"
-            )
+            verb = "lacks some of" if self._is_shorter(probe, partition) else "starts like, but differs from,"
+            change = f"{name} {verb} {self._describe_rows(partition)}"
+            return self._resolve_doubt(name, probe, partition, change)
         if (replaced := self._find_replaced_partition(name)) is not None:
             change = f"{name} does not start with {self._describe_rows(replaced)}, and no other file does"
             return self._resolve_doubt(name, probe, replaced, change)
@@ -260,9 +254,8 @@ class Identifier:
         if is_part and not self.rotations.is_rotated(name) and self._is_shorter(probe, partition):
             self._report(f"{name} has only the first rows of {original_name}, and waits for a different row")
             return Decision(partition)
-        if probe.head.offset and self._heads.get(partition) != 0 and is_part:
-            return Decision(partition)
-        if self._had_partition(name, partition) and self._had_partition(original_name, partition):
+        was_accepted = self._had_partition(name, partition) and self._had_partition(original_name, partition)
+        if was_accepted or (is_part and probe.head.offset and self._heads.get(partition) != 0):
             return Decision(partition)
         change = f"{name} is either a copy of {original_name}, or other data with equal rows"
         return self._resolve_doubt(name, probe, partition, change, Decision(partition), is_copy=True)
@@ -297,19 +290,13 @@ class Identifier:
         )
 
     def _create_decision(self, probe: Probe) -> Decision:
-        self._key_counts[probe.key] += 1
-        return Decision(
-            create_partition(
-                probe.key, self._positions, self._holders, first_index=self._key_counts[probe.key] - 1
-            )
-        )
+        index, self._key_counts[probe.key] = self._key_counts[probe.key], self._key_counts[probe.key] + 1
+        return Decision(create_partition(probe.key, self._positions, self._holders, first_index=index))
 
     def _list_candidates(self, name: str, probe: Probe) -> list[str]:
         """Return the partitions with the file's first row that neither the head nor the name excludes."""
-        partitions = self._list_partitions(name, probe.key)
-        return [
-            item for item in partitions if self._fits_head(probe, item) and self._fits_name(name, probe, item)
-        ]
+        partitions = (item for item in self._list_partitions(name, probe.key) if self._fits_head(probe, item))
+        return [item for item in partitions if self._fits_name(name, probe, item)]
 
     def _fits_head(self, probe: Probe, partition: str) -> bool:
         head = self._heads.get(partition)
@@ -362,10 +349,8 @@ class Identifier:
         current_name = self.rotations.get_current_name(name)
         for earlier_name in (name, remove_compression_suffix(name), f"{name}.gz", current_name):
             record = self._records.get(earlier_name)
-            is_missing = (
-                record and record.partition in self._positions and record.partition not in self._holders
-            )
-            if record and is_missing and not record.is_link:
+            is_fed = record is not None and record.partition in self._positions
+            if record and is_fed and record.partition not in self._holders and not record.is_link:
                 return record.partition
         return None
 

@@ -4,12 +4,17 @@ import functools
 import posixpath
 import re
 from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from livestage.feed.files.access import ListedFile
 
 COMPRESSION_SUFFIX = re.compile(r"\.(gz|bz2|xz|zip)$", re.IGNORECASE)
 _CSV_SUFFIX = re.compile(rf"\.[ct]sv([-._]\d[-_\d]*)?({COMPRESSION_SUFFIX.pattern})?$", re.IGNORECASE)
 """Log rotation appends a number or a date, and then compresses."""
 _STEM_SUFFIX = re.compile(r"(\.\d+|-[-\d]{8,})(?=\.[ct]sv$)", re.IGNORECASE)
 """With its `extension` option, logrotate puts the number or the date before the extension."""
+_STEM_SUFFIXES = re.compile(r"(\.\d+|-[-\d]{8,})+(?=\.[ct]sv$)", re.IGNORECASE)
 _INDEX_SUFFIX = re.compile(r"\.(0|[1-9]\d{0,2})")
 
 
@@ -38,9 +43,7 @@ def remove_rotation_suffix(name: str) -> str:
 
 def get_unrotated_base(name: str) -> str:
     """Return what the names of a file and of its parts in any directory have in common."""
-    return re.sub(
-        r"(?i)(\.\d+|-[-\d]{8,})+(?=\.[ct]sv$)", "", posixpath.basename(remove_rotation_suffix(name))
-    )
+    return _STEM_SUFFIXES.sub("", posixpath.basename(remove_rotation_suffix(name)))
 
 
 class Rotations:
@@ -89,17 +92,17 @@ class Rotations:
     def is_rotated(self, name: str) -> bool:
         return self.get_current_name(name) != remove_compression_suffix(name)
 
-    def sort_names(self, times_ns: Mapping[str, int]) -> dict[str, list[str]]:
+    def sort_names(self, files: Mapping[str, "ListedFile"]) -> dict[str, list[str]]:
         """Return the names by current file, in natural order. A file follows its parts, oldest first."""
         groups: dict[str, list[str]] = {}
-        for name in sorted(times_ns, key=_pad_numbers):
+        for name in sorted(files, key=_pad_numbers):
             groups.setdefault(self.get_current_name(name), []).append(name)
         for current, names in groups.items():
             parts = [name for name in names if self.is_rotated(name)]
             parts.sort(key=lambda name: _pad_numbers(_get_rotation_suffix(name)))
             if all(_INDEX_SUFFIX.fullmatch(_get_rotation_suffix(name)) for name in parts):
                 # A larger number is older, unless the times show a rotation that counts upward.
-                times = [times_ns[name] for name in (*parts, current) if name in times_ns]
+                times = [files[name].modification_time_ns for name in (*parts, current) if name in files]
                 if len(parts) < 2 or times != sorted(times) or times[0] == times[len(parts) - 1]:
                     parts.reverse()
             names[:] = [*parts, *(name for name in names if not self.is_rotated(name))]

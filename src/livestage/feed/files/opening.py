@@ -23,10 +23,6 @@ def check_path(path: Path) -> None:
         raise InvalidInputError(f"data path {str(path)!r} does not exist")
 
 
-def is_pipe(path: Path) -> bool:
-    return path == STANDARD_INPUT or not (path.is_file() or path.is_dir())
-
-
 def open_source(
     path: Path, schema: Schema, notices: Notices, propose_series: SeriesProposer | None = None
 ) -> FileSource | PipeSource:
@@ -40,7 +36,7 @@ def create_source(
     check_path(path)
     if path == STANDARD_INPUT:
         return PipeSource("stdin", sys.stdin.fileno(), schema, notices, options)
-    if is_pipe(path):
+    if not (path.is_file() or path.is_dir()):
         return PipeSource(path.name, os.open(path, os.O_RDONLY), schema, notices, options)
     return FileSource(path, schema, notices, options, index)
 

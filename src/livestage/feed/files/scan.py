@@ -8,25 +8,11 @@ from functools import cached_property, partial
 
 from msgspec import structs
 
-from livestage.feed.files import access
+from livestage.feed.files import access, identity
 from livestage.feed.files.access import FileChangedError, ListedFile, ReadError, Signature, read_start
 from livestage.feed.files.csv_input import CsvInput
-from livestage.feed.files.identity import (
-    Decision,
-    Declarations,
-    FileIndex,
-    FileRecord,
-    Identifier,
-    IdentityRules,
-    Probe,
-    get_key,
-)
-from livestage.feed.files.names import (
-    Rotations,
-    is_compressed,
-    remove_compression_suffix,
-    remove_rotation_suffix,
-)
+from livestage.feed.files.identity import Decision, Declarations, FileIndex, FileRecord, Probe, get_key
+from livestage.feed.files.names import Rotations, is_compressed, remove_compression_suffix
 from livestage.feed.files.scanner import FileScanner, skip_rows
 from livestage.feed.proposer.proposal import SampleFile
 from livestage.feed.schema import SchemaError, UnknownHeaderError
@@ -63,14 +49,9 @@ class ScanHistory:
 
 
 def list_samples(files: Mapping[str, ListedFile], should_follow: bool) -> list[SampleFile]:
-    groups = (rotations := Rotations(files)).sort_names(
-        {name: file.modification_time_ns for name, file in files.items()}
-    )
-    return [
-        SampleFile(name, partial(read_start, files[name]), not should_follow, rotations.get_stem(name))
-        for names in groups.values()
-        for name in names
-    ]
+    rotations, is_complete = Rotations(files), not should_follow
+    names = (name for group in rotations.sort_names(files).values() for name in group)
+    return [SampleFile(n, partial(read_start, files[n]), is_complete, rotations.get_stem(n)) for n in names]
 
 
 class Scan:
@@ -92,18 +73,12 @@ class Scan:
         self._records = history.index.records
         self._offsets = set(offsets)
         self._stable_time_ns = time.time_ns() - TIMESTAMP_RESOLUTION_S * 1e9
-        self._identifier = Identifier(
-            history.index,
-            positions,
-            files,
-            history.declarations,
-            IdentityRules(
-                source.options.is_strict(), source.schema.identity == "path", source.options.should_follow
-            ),
-            source.notices.report_once,
-        )
+        options, report = source.options, source.notices.report_once
+        rules = identity.Rules(options.is_strict(), source.schema.identity == "path", options.should_follow)
+        index, declarations = history.index, history.declarations
+        self._identifier = identity.Identifier(index, positions, files, declarations, rules, report)
         self._rotations = self._identifier.rotations
-        self._groups = self._rotations.sort_names({n: f.modification_time_ns for n, f in files.items()})
+        self._groups = self._rotations.sort_names(files)
         self._headers: dict[str, tuple[str, ...] | None] = {}
         self._default_headers: dict[str, tuple[str, ...] | None] = {}
         self._probes: dict[str, Probe] = {}
@@ -115,9 +90,9 @@ class Scan:
         for current_name, names in self._groups.items():
             header = record.header if (record := self._records.get(current_name)) else None
             for name in names:
-                own = (
-                    self._records.get(name) if remove_rotation_suffix(name) == name != current_name else None
-                )
+                # `eth0.1.csv` may have a writer of its own.
+                is_own = self._rotations.get_stem(name) != self._rotations.get_stem(current_name)
+                own = self._records.get(name) if is_own else None
                 self._default_headers[name] = own.header if own else header
                 self._inspect_file(name)
                 header = self._headers.get(name) or header

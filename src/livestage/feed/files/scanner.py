@@ -125,8 +125,8 @@ class FileScanner(RowScanner):
             if not should_read_all:
                 return opened.read_bytes(self._offset - len(self._tail), len(self._tail)) == self._tail
             hasher = xxhash.xxh3_64()
-            for offset in range(0, self._offset, MAX_BLOCK_BYTES):
-                hasher.update(opened.read_bytes(offset, min(MAX_BLOCK_BYTES, self._offset - offset)))
+            for block in opened.iterate_blocks(self._offset):
+                hasher.update(block)
             return hasher.digest() == self._hasher.digest()
 
 
