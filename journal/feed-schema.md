@@ -18,7 +18,7 @@ times, and nearly all had one cause: the evidence was in row 4 or in the next fi
 The inputs were captured by wrapping `load_series` during the old tests of `tests/forecasting` and the feed's known bugs, so the two counts differ. "Equal" compares each series' length, last
 slot, sum and interval. In the end 639 are equal. Of the 19 refusals, 12 are 32-bit counters that can hide a wrap, 2 are weeks that ISO 8601 lacks, 2 are short numbers with two readings, 2 have `cpu` as an id and as a value,
 and 1 has an unknown id. Of the 7 that differ, 3 are a counter's gaps, 1 is an id that starts empty, 2 gain a series for a local `hour`, and 1 gains a series that was taken for a time table.
-34 inputs that the old reader refused now load. Of 145 variants of two tables, as spreadsheets and people save them, none with another delimiter, encoding, title, date or number notation changed a series.
+34 inputs that the old reader refused now load. Of 145 variants of two tables, as spreadsheets and people save them, another delimiter, encoding, title, date or number notation changed the result once: a model that takes rows gets spreadsheet days as numbers, as before.
 
 The prototype's mistake was to treat a grammar as a guess. `31 Jan 2024 6:05 PM CEST` has one reading whatever the other rows say, so the reader may accept it without a
 stored pattern. Only what a single cell cannot show is a key: the order of day and month, the decimal mark, whether `-05:00` ends a range. With such a key unset, a cell is valid if it has one
@@ -39,7 +39,7 @@ entry in `skip_lines` loses nothing, and other units are refused.
 **Short numbers as dates are chosen by order and spacing.** The old rules were a list of ranges and exceptions. Spacing alone was not enough: `200101` to `201212` fills every month as `%Y%m` and as
 `%d%m%y`, and only the first is in the order of the rows. With both tests, `DDMMYY` is read and no longer refused.
 
-**The code did not shrink.** The reader without its state has 1,300 lines, against 2,454. The proposer, with the forecaster's time columns in `forecasting/`, adds 1,400, and replaces about 550 there. The knowledge of
+**The code did not shrink.** The reader without its state has 1,300 lines, against 2,454. The proposer, with the forecaster's time columns in `forecasting/`, adds 1,460, and replaces about 550 there. The knowledge of
 notations is the same size wherever it runs. What went is the state that carried decisions from row to row.
 
 ## What failed
