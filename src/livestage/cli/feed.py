@@ -353,8 +353,7 @@ def feed_batches(
             reading = ReadOptions(proposer, follow, declarations)
             options = StreamOptions(stated_schema, reading, resume_options, state_paths)
             stream = feed_stream(path, batcher, submitter, state, options)
-            stream.check_usable()
-            if row_count := stream.get_waiting_row_count():
+            if row_count := stream.finish_run():
                 print_notice(f"the last {row_count} rows await a full batch of {batcher.rows_per_batch}")
         if wait and client is not None:
             status = client.get_status()

@@ -34,12 +34,10 @@ class RowStream(Stream):
         self._obsolete_ids: list[int] = []
         """Of stored chunks that the source replaces. They stay until it has accepted its input."""
 
-    def get_waiting_row_count(self) -> int:
-        return self._queued_count
-
-    def check_usable(self) -> None:
+    def finish_run(self) -> int:
         if not self._submitter.progress.last_sequence:
             self.batcher.check_row_count(self._source.name, self._queued_count)
+        return self._queued_count
 
     def _resume(self, cursor: str | None) -> None:
         self.batcher.column_orders = self._state.properties.column_orders
@@ -58,11 +56,8 @@ class RowStream(Stream):
                 self._advance_position(chunk)
         if partitions := {chunk.partition for _, chunk in self._queue}:
             statuses = self._source.check_partitions(table.positions, read)
-            discarded = self._select_discarded(partitions, statuses)
-            if discarded:
-                self._notices.report_once(
-                    f"discarded {self._rewind_partitions(discarded)} rows of removed files"
-                )
+            if row_count := self._rewind_partitions(self._select_discarded(partitions, statuses)):
+                self._notices.report_once(f"discarded {row_count} rows of removed files")
             self._rewind_partitions({key for key in partitions if not statuses.get(key, True)})
         self._queued_count = sum(len(chunk) for _, chunk in self._queue)
         self._submit_queue()
@@ -146,17 +141,15 @@ class RowStream(Stream):
         if evicted:
             self._state.write_positions(self._submitter.progress.last_sequence + 1, evicted)
             self._state.commit()
+        build_batch = partial(self.batcher.build_batch, [chunk.rows for chunk in chunks])
         try:
-            self._submitter.submit_next(
-                partial(self.batcher.build_batch, [c.rows for c in chunks]), lambda _: cursor
-            )
+            self._submitter.submit_next(build_batch, lambda _: cursor)
         except ModelCodeError:
             raise
         except InvalidInputError as error:
             stored = [(chunk_id, chunk.partition) for chunk_id, chunk in itertools.chain(items, self._queue)]
-            self._reject_rows(
-                error, stored, self._find_invalid_partitions(chunks), {c.partition for c in chunks}
-            )
+            suspect = {chunk.partition for chunk in chunks}
+            self._reject_rows(error, stored, self._find_invalid_partitions(chunks), suspect)
 
     def _find_invalid_partitions(self, chunks: list[Chunk]) -> set[str]:
         """Return those that cause the error of a batch, as far as that can be determined."""

@@ -38,13 +38,11 @@ class SeriesStream(Stream):
         self._chunk_bytes = self._series_bytes = 0
         self._reported_row_count = 0
 
-    def get_waiting_row_count(self) -> int:
-        return self.batcher.get_waiting_row_count()
-
-    def check_usable(self) -> None:
+    def finish_run(self) -> int:
         self.batcher.report_unused_data()
         if not self._submitter.progress.last_sequence:
             self.batcher.check_usable(self._source.name)
+        return self.batcher.get_waiting_row_count()
 
     def _resume(self, cursor: str | None) -> None:
         state, schema, producer = self._state, self._source.schema, self._submitter.progress.producer
@@ -88,10 +86,9 @@ class SeriesStream(Stream):
 
     def _add_rows(self, chunk: Chunk) -> None:
         self._advance_position(chunk)
+        rows = chunk.rows if len(chunk) else None
         try:
-            self._submit_batches(
-                self.batcher.add_rows(chunk.rows if len(chunk) else None, self._source.schema)
-            )
+            self._submit_batches(self.batcher.add_rows(rows, self._source.schema))
         except ModelCodeError:
             raise
         except InvalidInputError as error:

@@ -69,11 +69,8 @@ class Chunk:
         return row_count if self.get_position(row_count)[:2] == position[:2] else None
 
     def slice_rows(self, start: int, stop: int | None = None) -> "Chunk":
-        indices = slice(start, stop)
-        position = self.get_position(min(start, len(self)))
-        return Chunk(
-            self.partition, position, self.rows[indices], self.offsets[indices], self.digests[indices]
-        )
+        part, position = slice(start, stop), self.get_position(min(start, len(self)))
+        return Chunk(self.partition, position, self.rows[part], self.offsets[part], self.digests[part])
 
 
 def create_empty_chunk(partition: str, start: Position) -> Chunk:

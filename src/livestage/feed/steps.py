@@ -63,9 +63,8 @@ def feed_steps(
     while progress.last_sequence < step_count:
         start = batches.get_next_start(stop, size)
         stop = start + size
-        submitter.submit_next(
-            partial(batches.build_batch, progress.last_sequence + 1, start, stop), create_cursor
-        )
+        build_batch = partial(batches.build_batch, progress.last_sequence + 1, start, stop)
+        submitter.submit_next(build_batch, create_cursor)
 
 
 def create_mismatch_error(submitter: Submitter, sequence: int) -> SourceChangedError:

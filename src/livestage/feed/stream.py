@@ -50,11 +50,8 @@ class Stream(abc.ABC):
         self._finish_pass()
 
     @abc.abstractmethod
-    def get_waiting_row_count(self) -> int: ...
-
-    @abc.abstractmethod
-    def check_usable(self) -> None:
-        """Call it after `run`. Raise `InvalidInputError` if the source has too little for a first batch."""
+    def finish_run(self) -> int:
+        """Return the count of rows that await a batch. Raise if the source had too few for a first one."""
 
     @abc.abstractmethod
     def _resume(self, cursor: str | None) -> None:

@@ -7,6 +7,7 @@ exactly which rows the job has, whatever happened to the feed or to the job.
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Protocol
 
 from livestage.client.errors import BackpressureError, ConflictError, UnavailableError
@@ -95,11 +96,9 @@ class Submitter:
 
     def has_batch(self, batch: bytes, sequence: int) -> bool:
         """Whether the job confirms that its acknowledged batch `sequence` is `batch`. It stores nothing."""
+        attempt = partial(self._receiver.submit_batch, batch, self.progress.producer, sequence)
         try:
-            producer = self.progress.producer
-            self._repeat_attempt(
-                lambda limit: self._receiver.submit_batch(batch, producer, sequence, limit), sequence
-            )
+            self._repeat_attempt(attempt, sequence)
         except (ConflictError, InvalidInputError):
             return False
         return True
