@@ -1,0 +1,67 @@
+# The feed's position and the identity of files
+
+## The problem
+
+At `4c704af5` the feed's position was a read log on the feed's host, and a file was identified by its inode, birth time, file handle, name, modification time, and samples of
+its lines. `file_identity.py` and the five modules around it had 1,313 lines, and the README had 11 rows about lost, repeated or stuck feeds. They had two causes:
+
+- The position and the job could disagree. After a restore of either, the feed was refused, or skipped and repeated rows without an error.
+- Each new way to rotate a file needed another rule, and each rule opened files in places where a read error stopped `--follow`.
+
+## The position
+
+| Option | Result |
+|---|---|
+| Keep the read log, and back it up with the job | What the manual said. A log from another moment misplaced rows after a change of the batch size |
+| All positions in each batch | Not built: 10,000 files need about 600 kB a batch |
+| A cursor with the 16 latest positions and an XOR digest of all, and the rest in a state file | Chosen. The digest proves that the file belongs to the cursor, so any copy of it is safe |
+| Store each batch's positions in the state file | The prototype. It costs a sync a batch. Storing a position only when it leaves the cursor costs none for up to 16 growing files |
+
+A lost state file with more than 16 files is rebuilt from the cursors in the job's log. If that is trimmed too, the feed stops: 4 KiB cannot hold any number of positions.
+
+Rows are stored in the state file before they are submitted, so a consumer may delete a file that was read. The same table is the forecaster's write-ahead log.
+
+## The identity
+
+A file is named after its first row, and a chained XXH3 of its rows proves that it continues a position.
+
+| Question | Options | Choice |
+|---|---|---|
+| Digest the text or the values? | The text survives a change of the schema. The values survive a spreadsheet that saves `1.50` as `1.5` | Values, since the manual promised that. They also work for formats without lines |
+| Two files with one first row | The prototype refused them. That stops every directory whose files start with an idle row | They differ if their first *two distinct* rows differ |
+| Equal files under unrelated names | The prototype read one as a copy, with a notice. `4c704af5` fed both | Refused. The notice lost three of four ports' rows in a test that passed before |
+| A rotated part that is shorter than what was read | Refusing it is strict | Accepted. `copytruncate` makes one whenever the feed reads a row between the copy and the truncation |
+| Files whose rows are all equal | Their rows identify nothing | The name decides, and then the modification time |
+
+The first guess was that identity needs neither names nor times. With that version, these situations of the old tests lost rows without an error: equal files of two
+cabinets, one-row files with equal values, and the rotated parts of an idle port. So names and times remain, but only to reject a match that the rows allow, or to choose
+among several. No inode identifies a file.
+
+One protection is gone. `4c704af5` kept checksums of some windows of lines, and so refused a copy without its first rows beside the intact original, if their names were related.
+Such a file is now new. Finding it always needs a hash of every row that was ever fed, and equal rows are valid data. The copy is still refused if it replaces the original.
+
+## What failed
+
+- The first probe stopped at the scanner's position, which is ahead of the chunk that it has yielded. A file with a header above each row was refused. A feed that
+  `4c704af5` had started showed it.
+- A listing misses a file that is renamed during it. The feed took that for a deletion, and later refused the file. It now lists again before it forgets a name.
+- 4,000 files with one equal row took over 200 s, since each was compared with all earlier ones. Indexed by name, 1,000 take 6.9 s and 3,000 take 20.4 s.
+- The conversion of a read log first kept all its observations. Where the old release had misread a zone, each series then had its rows twice, hours apart. It now compares
+  the checksum of a file's first time, and drops the observations if that differs.
+
+## The conversion
+
+Each release's own command fed six sources of a model that takes rows: plain, killed in mid-run, with a zone, with a header above each row, with a total, and a pipe.
+Rows were appended, and this feed continued against a copy of the job's batches. In 23 of the 24 cases each row was fed once. `88917a0` misread `UTC+02:00` and stored only a digest of
+the values, so that case asks for `--continue-file`.
+
+## Costs
+
+CPU time in one run each on a busy host, with an in-memory job and two columns:
+
+| | |
+|---|---|
+| 2 million rows of one file, 10,000 a batch | 9.3 s |
+| A restart after ten more rows, which verifies the file | 4.9 s |
+| 4,000 files of ten rows | 38 s, since each is parsed once to identify it and once to read it |
+| A restart with those files | 0.4 s, and a state file of 1.3 MB |
