@@ -64,7 +64,7 @@ def use_fixed_rate() -> None:
 
 
 def use_target_delay(target_delay_s: float) -> None:
-    window.TARGET_DELAY_S = window.URGENT_TARGET_DELAY_S = target_delay_s
+    window.TARGET_DELAYS_S = dict.fromkeys(window.ReadPriority, target_delay_s)
 
 
 def use_dirty_chunks_only() -> None:

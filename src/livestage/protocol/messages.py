@@ -275,6 +275,8 @@ class View(Message, frozen=True, kw_only=True):
     """Commits wait for another learner, which gets the whole link of the stage's only holder."""
     has_learner_priority: bool = False
     """Steps are delayed so that the stage's learners meet a deadline. Its members serve no export."""
+    drain_time_left_s: float | None = None
+    """Until the first deadline of a draining holder, if the staying holders alone cannot commit."""
     revision: Revision | None = None
     revision_step: int = 0
     """The first step of `revision`, which all uncommitted steps have."""

@@ -10,6 +10,7 @@ from livestage.protocol.messages import ObjectKind, ReadResponse
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.download import ObjectDownload
 from livestage.transfer.reader import RangeReader
+from livestage.transfer.window import ReadPriority
 
 MAX_PUSHED_BATCH_BYTES = 256 << 10
 """The leader sends a batch up to this size unasked, which saves a round trip. Larger ones are fetched."""
@@ -25,6 +26,7 @@ class BatchFetcher:
         self._messenger = messenger
         self._sources = sources
         self._reader = RangeReader(messenger)
+        self._reader.priority = ReadPriority.CRITICAL
         self._downloads: dict[BatchKey, tuple[ObjectDownload, Sequence[str]]] = {}
         """Each with the sources that it may use."""
         self._completed: dict[BatchKey, memoryview] = {}

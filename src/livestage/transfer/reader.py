@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from livestage.protocol.environment import Messenger
 from livestage.protocol.messages import ObjectKind, ReadRequest, ReadResponse
 from livestage.protocol.timeouts import TIMEOUTS
-from livestage.transfer.window import DelayWindow, RateMeter
+from livestage.transfer.window import DelayWindow, RateMeter, ReadPriority
 
 
 @dataclass(eq=False)
@@ -59,7 +59,7 @@ class RangeReader:
     """Serves its reads in the order in which they were added, and states last. Each source has a window."""
 
     def __init__(self, messenger: Messenger, stage: int = 0) -> None:
-        self.is_urgent = False
+        self.priority = ReadPriority.BACKGROUND
         self.reserved_sources: Sequence[str] = ()
         """Sources on which step times depend. A read uses them only if it has no other."""
         self.received_bytes = 0
@@ -119,7 +119,7 @@ class RangeReader:
             request.read.first_refusal_s, request.read.refused_duration_s = None, 0.0
             window = self._windows[sender]
             window.in_flight_bytes -= request.length
-            window.record_response(request.sent_s, now_s, len(payload), self.is_urgent)
+            window.record_response(request.sent_s, now_s, len(payload), self.priority)
             self.received_bytes += len(payload)
             self.meter.record_bytes(now_s, len(payload))
             if request.read in self._reads:

@@ -1,24 +1,56 @@
-"""Delay-based pacing of bulk reads from one source.
+"""Delay-based pacing of bulk reads from one source. See journal/pacing.md.
 
 The queue that a copy shares with activations is in the network, and nobody knows the link rate. So
 once per round trip the window is scaled by (base + target) / current round-trip time. It settles where
 the copy adds `target` seconds of queue, and shrinks when other traffic adds more.
+
+A longer route adds delay too, so the base expires unless a response confirms it. The window then drains its
+own queue, and the lowest delay since the last confirmation becomes the base. A drain also confirms the base
+of the other windows on that link, so that all of them drain together the next time.
+
+Jitter changes the delay in every round, and a burst of training traffic only at its ends. So the target is
+at least a multiple of the median change.
 """
 
+import enum
 import math
+import statistics
+from collections import deque
+from itertools import pairwise
 
 MIN_REQUEST_SIZE = 4 << 10
 MAX_REQUEST_SIZE = 1 << 20
 MAX_WINDOW_SIZE = 32 << 20
-TARGET_DELAY_S = 0.012
-URGENT_TARGET_DELAY_S = 0.035
 MIN_SHARE = 0.1
 """The fraction of its highest measured rate that a copy keeps under any competition."""
 _REQUESTS_PER_WINDOW = 3
-_BASE_DELAY_LIFETIME_S = 30.0
 _RATE_INTERVAL_S = 0.25
 _MIN_TIMEOUT_S = 1.0
 _MAX_TIMEOUT_S = 8.0
+_MIN_TARGET_FRACTION = 0.25
+"""Of the base. A smaller target would adjust the window too slowly on a long route."""
+_EMPTY_QUEUE_FRACTION = 0.25
+"""A delay within this fraction of the target above the base shows an empty queue."""
+_EMPTY_QUEUE_GROWTH = 1.5
+_MIN_BASE_LIFETIME_S = 1.0
+_BASE_LIFETIME_ROUNDS = 24
+_DRAIN_ROUND_COUNT = 3
+"""The last round refills the queue, so it has the full window and its delay does not change the size."""
+_DRAIN_SHARE = 0.5
+"""Of the bytes that the route holds without a queue."""
+_JITTER_ROUND_COUNT = 16
+_JITTER_FACTOR = 2
+
+
+class ReadPriority(enum.Enum):
+    BACKGROUND = enum.auto()
+    LAGGING = enum.auto()
+    """The download gains too slowly on the head."""
+    CRITICAL = enum.auto()
+    """A commit waits for the download, or it would otherwise miss its deadline."""
+
+
+TARGET_DELAYS_S = {ReadPriority.BACKGROUND: 0.012, ReadPriority.LAGGING: 0.035, ReadPriority.CRITICAL: 0.1}
 
 
 class RateMeter:
@@ -42,45 +74,79 @@ class DelayWindow:
         self.in_flight_bytes = 0
         self.timeout_s = _MIN_TIMEOUT_S
         self._meter = RateMeter()
-        self._base_delays_s = [math.inf, math.inf]
-        self._base_expiry_s = -math.inf
+        self._base_delay_s = math.inf
+        self._base_expiry_s = math.inf
+        self._next_base_delay_s = math.inf
+        self._remaining_drain_rounds = 0
+        self._drain_size = 0.0
+        self._recent_delays_s: deque[float] = deque(maxlen=_JITTER_ROUND_COUNT)
         self._round_start_s = -math.inf
         self._round_delay_s = math.inf
         self._round_peak_bytes = 0
 
     def get_request_size(self) -> int:
         """Return the length of the next request, or 0 if the window is full."""
-        size = int(self.size / _REQUESTS_PER_WINDOW) // MIN_REQUEST_SIZE * MIN_REQUEST_SIZE
+        limit = min(self.size, self._drain_size) if self._remaining_drain_rounds > 1 else self.size
+        size = int(limit / _REQUESTS_PER_WINDOW) // MIN_REQUEST_SIZE * MIN_REQUEST_SIZE
         size = min(MAX_REQUEST_SIZE, max(MIN_REQUEST_SIZE, size))
-        return size if self.in_flight_bytes + size <= self.size else 0
+        return size if self.in_flight_bytes + size <= limit else 0
 
     def record_request(self, length: int) -> None:
         self.in_flight_bytes += length
         self._round_peak_bytes = max(self._round_peak_bytes, self.in_flight_bytes)
 
-    def record_response(self, sent_s: float, now_s: float, byte_count: int, is_urgent: bool) -> None:
-        delay_s = max(now_s - sent_s, 1e-6)
+    def record_response(self, sent_s: float, now_s: float, byte_count: int, priority: ReadPriority) -> None:
         self._meter.record_bytes(now_s, byte_count)
-        if now_s >= self._base_expiry_s:
-            self._base_delays_s = [self._base_delays_s[1], math.inf]
-            self._base_expiry_s = now_s + _BASE_DELAY_LIFETIME_S
-        self._base_delays_s[1] = min(self._base_delays_s[1], delay_s)
-        # The minimum of a round ignores jitter and pauses of either process.
-        self._round_delay_s = min(self._round_delay_s, delay_s)
+        # The minimum of a round ignores pauses of either process.
+        self._round_delay_s = min(self._round_delay_s, max(now_s - sent_s, 1e-6))
         if sent_s >= self._round_start_s:
-            self._finish_round(now_s, URGENT_TARGET_DELAY_S if is_urgent else TARGET_DELAY_S)
+            self._finish_round(now_s, priority)
 
     def record_timeout(self) -> None:
         self.size = float(MIN_REQUEST_SIZE)
         self.timeout_s = min(_MAX_TIMEOUT_S, self.timeout_s * 2)
 
-    def _finish_round(self, now_s: float, target_delay_s: float) -> None:
-        factor = (min(self._base_delays_s) + target_delay_s) / self._round_delay_s
-        was_full = self._round_peak_bytes * 2 >= self.size
-        # A round's minimum lags one round behind a change, so apply half of it.
-        size = self.size * min(2.0 if was_full else 1.0, max(0.5, math.sqrt(factor)))
-        min_share_size = MIN_SHARE * self._meter.peak_bytes_per_s * self._round_delay_s
-        self.size = min(MAX_WINDOW_SIZE, max(MIN_REQUEST_SIZE, size, min(min_share_size, self.size)))
-        self.timeout_s = min(_MAX_TIMEOUT_S, max(_MIN_TIMEOUT_S, 4 * self._round_delay_s))
+    def _finish_round(self, now_s: float, priority: ReadPriority) -> None:
+        delay_s = self._round_delay_s
+        self._recent_delays_s.append(delay_s)
+        self._base_delay_s = min(self._base_delay_s, delay_s)
+        self._next_base_delay_s = min(self._next_base_delay_s, delay_s)
+        target_s = self._get_target_delay(priority)
+        is_queue_empty = delay_s - self._base_delay_s < _EMPTY_QUEUE_FRACTION * target_s
+        if self._remaining_drain_rounds:
+            self._remaining_drain_rounds -= 1
+            if not self._remaining_drain_rounds:
+                self._base_delay_s = self._next_base_delay_s
+                self._renew_base(now_s)
+        else:
+            # A round's minimum lags one round behind a change, so apply half of it.
+            factor = math.sqrt((self._base_delay_s + target_s) / delay_s)
+            self._scale_window(max(factor, _EMPTY_QUEUE_GROWTH) if is_queue_empty else factor)
+            if is_queue_empty:
+                self._renew_base(now_s)
+            elif now_s >= self._base_expiry_s:
+                self._remaining_drain_rounds = _DRAIN_ROUND_COUNT
+                self._drain_size = max(
+                    MIN_REQUEST_SIZE, _DRAIN_SHARE * self.size * self._base_delay_s / delay_s
+                )
+        self.timeout_s = min(_MAX_TIMEOUT_S, max(_MIN_TIMEOUT_S, 4 * delay_s))
         self._round_start_s, self._round_delay_s = now_s, math.inf
         self._round_peak_bytes = self.in_flight_bytes
+
+    def _get_target_delay(self, priority: ReadPriority) -> float:
+        changes_s = [abs(second - first) for first, second in pairwise(self._recent_delays_s)]
+        # The window's own queue can cause changes too, so their effect has a limit.
+        jitter_s = min(
+            _JITTER_FACTOR * statistics.median_low(changes_s or [0.0]), max(TARGET_DELAYS_S.values())
+        )
+        return max(TARGET_DELAYS_S[priority], _MIN_TARGET_FRACTION * self._base_delay_s, jitter_s)
+
+    def _scale_window(self, factor: float) -> None:
+        was_full = self._round_peak_bytes * 2 >= self.size
+        size = self.size * min(2.0 if was_full else 1.0, max(0.5, factor))
+        min_share_size = MIN_SHARE * self._meter.peak_bytes_per_s * self._round_delay_s
+        self.size = min(MAX_WINDOW_SIZE, max(MIN_REQUEST_SIZE, size, min(min_share_size, self.size)))
+
+    def _renew_base(self, now_s: float) -> None:
+        self._base_expiry_s = now_s + max(_MIN_BASE_LIFETIME_S, _BASE_LIFETIME_ROUNDS * self._base_delay_s)
+        self._next_base_delay_s = math.inf

@@ -19,7 +19,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.worker_disk import get_partial_path
 from livestage.transfer.download import is_descriptor_valid
 from livestage.transfer.reader import RangeReader
-from livestage.transfer.window import RateMeter
+from livestage.transfer.window import RateMeter, ReadPriority
 from livestage.worker.actions import DeleteFiles
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
@@ -32,6 +32,8 @@ MAX_COPY_COUNT = 2
 """Copies that end without the worker reaching the head. One can be due to a fault that has since ended."""
 MIN_GAIN_FACTOR = 1.5
 """A copy, or a larger share of the link, must promise to shorten the catch-up by this factor."""
+DEADLINE_SLACK_FACTOR = 1.5
+"""Exceeds the leader's factor, so that a copy stops yielding before steps are delayed for it."""
 MAX_BLOCKING_REPLAY_S = 20.0
 """While commits wait, a replay this long still meets P4's 30 s, which a copy at an unknown rate may not."""
 
@@ -75,6 +77,7 @@ class CatchUp:
         """The most that a failed copy has written. A copy that writes more shows that its error has ended."""
         self._sampled_bytes = 0
         self._recent_bytes = self._recent_s = 0.0
+        self._deadline = math.inf
 
     @property
     def is_copy_active(self) -> bool:
@@ -97,6 +100,8 @@ class CatchUp:
         learner_count = sum(peer.is_responsive and not peer.is_holder for peer in view.members)
         reserved_count = min(QUORUM_SIZE, len(holders) - learner_count) if len(holders) > QUORUM_SIZE else 0
         self._reader.reserved_sources = holders[: max(0, reserved_count)]
+        time_left_s = view.drain_time_left_s
+        self._deadline = math.inf if time_left_s is None else self._context.outbox.now + time_left_s
         if is_new_assignment:
             self._start_bytes, self._copy_count = self._reader.received_bytes, 0
             self._chunk_bytes = 0 if self.copy is None else -self.copy.chunk_bytes
@@ -105,17 +110,15 @@ class CatchUp:
         if offer.stage == self._context.stage:
             self._offers[sender] = offer
 
-    def handle_tick(self, view: View, record_bytes: int, is_fetching_records: bool) -> None:
-        """Measure the download rate. A download that gains too slowly on the head yields less to others."""
+    def handle_tick(self, view: View, own: OwnState, is_fetching_records: bool) -> None:
+        """Measure the download rate, and choose how far the download yields to other traffic."""
         if is_fetching_records or (self.copy is not None and self.copy.is_receiving):
             decay = 1 - TIMEOUTS.tick_s / TIMEOUTS.demotion_s
             self._recent_bytes *= decay
             self._recent_s = self._recent_s * decay + TIMEOUTS.tick_s
         self._recent_bytes += self._reader.received_bytes - self._sampled_bytes
         self._sampled_bytes = self._reader.received_bytes
-        download = estimate_catch_up(0, 1, record_bytes, 0.0, self._get_rate())
-        is_slow = download.compute_time_to_head(view.step_period_s) > MIN_GAIN_FACTOR * download.work_s
-        self._reader.is_urgent = view.is_urgent or view.has_learner_priority or is_slow
+        self._reader.priority = self._choose_priority(view, own)
 
     def is_copy_needed(self, view: View, own: OwnState) -> bool:
         """A holder keeps its state, since adjacent holders may need its outputs of every later step."""
@@ -200,6 +203,21 @@ class CatchUp:
         check_invariant((self.phase is CatchUpPhase.COPYING) == bool(self.copy), "the phase names the copy")
         if self.copy is not None:
             self.copy.check_invariants()
+
+    def _choose_priority(self, view: View, own: OwnState) -> ReadPriority:
+        """A download yields only while its present rate meets the deadline, with slack."""
+        if view.is_urgent or view.has_learner_priority:
+            return ReadPriority.CRITICAL
+        if self._deadline < math.inf:
+            time_to_head_s = self.get_progress(view, own, ()).estimate.compute_time_to_head(
+                view.step_period_s
+            )
+            time_left_s = self._deadline - self._context.outbox.now - TIMEOUTS.deadline_margin_s
+            if DEADLINE_SLACK_FACTOR * time_to_head_s > time_left_s:
+                return ReadPriority.CRITICAL
+        download = estimate_catch_up(0, 1, own.record_bytes, 0.0, self._get_rate())
+        is_slow = download.compute_time_to_head(view.step_period_s) > MIN_GAIN_FACTOR * download.work_s
+        return ReadPriority.LAGGING if is_slow else ReadPriority.BACKGROUND
 
     def _get_rate(self) -> float:
         is_measured = self._recent_bytes > 0 and self._recent_s > 0

@@ -161,7 +161,7 @@ class StageSession:
             keeper.prune_files(view)
         if not view.is_holder:
             is_fetching_records = bool(self._inputs.record_fetcher.get_sources())
-            self._catch_up.handle_tick(view, keeper.records.record_bytes, is_fetching_records)
+            self._catch_up.handle_tick(view, self._describe_state(), is_fetching_records)
         self._update_parts()
 
     def close(self) -> None:

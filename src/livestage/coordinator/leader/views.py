@@ -7,7 +7,7 @@ from typing import NamedTuple
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.controls import create_step_spec
-from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState
+from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.replica_order import order_replicas
 from livestage.coordinator.leader.reruns import Reruns
@@ -17,6 +17,7 @@ from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Peer, ReadinessProbe, Role, View
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import Rollback, StepSpec
 from livestage.protocol.revocations import sign_revocations
 from livestage.protocol.shards import StepAssignment
@@ -32,6 +33,7 @@ class _StageView(NamedTuple):
     migration_version: int = 0
     """The newest of the stage. Its members confirm an exit by reporting a view that follows it."""
     probe: ReadinessProbe = ReadinessProbe()
+    drain_deadline: float | None = None
 
 
 def _create_peer(worker: WorkerState, retention_floor: int) -> Peer:
@@ -39,6 +41,13 @@ def _create_peer(worker: WorkerState, retention_floor: int) -> Peer:
     has_outputs = is_holder or worker.version >= retention_floor
     is_draining = member.drain is not None
     return Peer(member.name, member.address, is_holder, worker.is_responsive, has_outputs, is_draining)
+
+
+def _find_drain_deadline(stage: StageWorkers) -> float | None:
+    holders = stage.get_live_holders()
+    if count_hosts(worker for worker in holders if worker.member.drain is None) >= QUORUM_SIZE:
+        return None
+    return min(filter(None, (worker.member.drain_deadline for worker in holders)), default=None)
 
 
 def _is_retiring_with_state(worker: WorkerState) -> bool:
@@ -159,6 +168,7 @@ class Views:
             tuple(filter(self._migrations.is_deferred, (worker.member.name for worker in stage.learners))),
             max((w.member.migration_version for w in stage.learners + stage.former_members), default=0),
             self._context.readiness.get_stage_probe(index),
+            _find_drain_deadline(stage),
         )
 
     def _send_view(self, worker: WorkerState) -> None:
@@ -205,6 +215,8 @@ class Views:
             should_restart_call=member.name in own.restarting_holders,
             is_copy_deferred=member.name in own.deferred_learners,
             has_learner_priority=stage in self._priority_stages,
+            drain_time_left_s=own.drain_deadline
+            and own.drain_deadline - self._context.environment.get_unix_time(),
         )
         self._sent_views[member.name] = (view, self._context.get_time() if worker.is_live else -math.inf)
         if worker.is_live:
