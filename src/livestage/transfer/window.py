@@ -32,6 +32,8 @@ _MIN_TARGET_FRACTION = 0.25
 _EMPTY_QUEUE_FRACTION = 0.25
 """A delay within this fraction of the target above the base shows an empty queue."""
 _EMPTY_QUEUE_GROWTH = 1.5
+_MAX_FAST_GROWTH_BASE_S = _MIN_TIMEOUT_S / 3
+"""A longer base is the wire time of a slow link, on which an overshoot times out other windows' requests."""
 _MIN_BASE_LIFETIME_S = 1.0
 _BASE_LIFETIME_ROUNDS = 24
 _DRAIN_ROUND_COUNT = 3
@@ -121,7 +123,9 @@ class DelayWindow:
         else:
             # A round's minimum lags one round behind a change, so apply half of it.
             factor = math.sqrt((self._base_delay_s + target_s) / delay_s)
-            self._scale_window(max(factor, _EMPTY_QUEUE_GROWTH) if is_queue_empty else factor)
+            if is_queue_empty and self._base_delay_s < _MAX_FAST_GROWTH_BASE_S:
+                factor = max(factor, _EMPTY_QUEUE_GROWTH)
+            self._scale_window(factor)
             if is_queue_empty:
                 self._renew_base(now_s)
             elif now_s >= self._base_expiry_s:
@@ -135,11 +139,10 @@ class DelayWindow:
 
     def _get_target_delay(self, priority: ReadPriority) -> float:
         changes_s = [abs(second - first) for first, second in pairwise(self._recent_delays_s)]
-        # The window's own queue can cause changes too, so their effect has a limit.
-        jitter_s = min(
-            _JITTER_FACTOR * statistics.median_low(changes_s or [0.0]), max(TARGET_DELAYS_S.values())
-        )
-        return max(TARGET_DELAYS_S[priority], _MIN_TARGET_FRACTION * self._base_delay_s, jitter_s)
+        jitter_s = statistics.median_low(changes_s or [0.0])
+        route_target_s = max(_MIN_TARGET_FRACTION * self._base_delay_s, _JITTER_FACTOR * jitter_s)
+        # The windows' own queue can raise both, so their effect has a limit.
+        return max(TARGET_DELAYS_S[priority], min(route_target_s, max(TARGET_DELAYS_S.values())))
 
     def _scale_window(self, factor: float) -> None:
         was_full = self._round_peak_bytes * 2 >= self.size
