@@ -47,6 +47,47 @@ timestamp in each response, and was not built.
 With two holders, the longest stall of a paced run was about 0.22 s with every form. In the runs that I
 inspected it was the first step after the promotion, and not a step during the copy.
 
+## A delay that is no queue
+
+A drain of all four holders of a stage, with 45 s of notice, lost the stage when the round trip rose from 10 to 70 ms. The
+base was the minimum of the last 30 to 60 s, so the window took the rise for a queue and kept a tenth of its rate. The leader then
+delayed steps, which freed nothing. Batches over 256 KiB used the same window.
+
+The figures are from `tests/transfer/link_model.py`, a first-in first-out link of 1 Gbps, over 20 s. They give a copy's share of the link, at the lowest priority
+except in the last column. Training sends for 0.65 s and computes for 0.35 s, and keeps 50 ms in flight.
+
+| | Base of 30 to 60 s | Base of 1 to 2 s | Trials | Expiry with a drain (chosen) | The same, critical |
+|---|---|---|---|---|---|
+| 10 ms | 99% | 100% | 97% | 98% | 98% |
+| 200 ms from the start | 0% | 0% | 96% | 93% | 93% |
+| 10, then 25 ms | 10% | 100% | 96% | 94% | 96% |
+| 10, then 70 ms | 10% | 81% | 87% | 80% | 94% |
+| 10, then 300 ms | 8% | 16% | 74% | 64% | 64% |
+| 10 and 70 ms, for 2 s each | 54% | 58% | 89% | 55% | 96% |
+| A rise of 8 ms every second | 2% | 10% | 73% | 7% | 92% |
+| Jitter of up to 60 ms | 7% | 10% | 74% | 74% | 94% |
+| Beside training: share, step time | 40%, 1.14 s | 41%, 1.15 s | 72%, 2.42 s | 39%, 1.14 s | 77%, 2.86 s |
+| Beside training that never pauses | 10%, 1.11 s | 57%, 2.39 s | 26%, 1.35 s | 21%, 1.28 s | 71%, 3.44 s |
+| The queue of four copies after 100 s | 40 ms | 468 ms | 1,055 ms | 7 ms | 134 ms |
+
+- **A short lifetime alone** takes the window's own queue for the base, again and again.
+- **Trials** were my first design: when a delay outlasts the reduction, request 75% of the highest known rate for five rounds, and accept the
+  delay as the base if it does not rise. It needs the link's rate, which a copy that never had the link alone does not know. So trials passed beside
+  training and beside other copies.
+- **Expiry with a drain** is BBR's method. A base that no response has confirmed for 1 s expires. The window halves what the route holds for two rounds, and takes the lowest
+  delay since the last confirmation. Training's pauses confirm the base, and one copy's drain confirms that of the others.
+- **Jitter** raises the target to twice the median change between rounds. Without that the share was 9%. With four times the change, the window's own oscillation
+  raised its target, and the step beside training took 1.83 s instead of 1.34 s at the middle priority.
+- **Long routes** had a second cause: the window grew by 3% a round at 200 ms. It now grows by half while it sees no queue; without that the share was 41%. On a link
+  of 15 kB/s that growth timed out another learner's first request, so it ends at a base of 0.33 s.
+
+No measurement of delay separates every case, as the steady rise shows. So the deadline decides: a view has the time left, and a learner whose estimate
+is within a factor of 1.5 of it, less 5 s, uses a target of 100 ms. So do batches, and copies for which commits wait.
+
+On real processes, one run each, the drain above now ends after 22 s. After a rise from 10 to 40 ms, a batch of 1.2 MB commits in 0.61 s instead of 1.5 s.
+
+**Cost.** Copies of equal priority do not share a link evenly: in the model the first can keep nearly all of it. Before, the last did.
+
 ## Sources
 
 | Seconds to promotion | One source | All holders | All but two pipeline replicas (chosen) |

@@ -56,4 +56,5 @@ attempt can tell the two apart.
 | One holder restarts with a doubling timeout | Can triple the time of a slow call with two holders |
 | One holder restarts once, after 10 s. If it then becomes idle without such a call, the others restart | Chosen. The seed commits 13 s after its previous step |
 
-A call of over 10 s now takes 10 s longer if the commit needs that holder. A hang that recurs after the restart counts as the batch's.
+A call of over 10 s now takes 10 s longer if the commit needs that holder. A hang that recurs after the restart counted as the batch's, until
+[the restarts were repeated](progress-clocks.md#an-executor).

@@ -1,4 +1,4 @@
-# Commits stop if etcd's leader loses only its large packets (open)
+# Commits stop if etcd's leader loses only its large packets
 
 - **Found by:** an independent test on real processes, in one run.
 - **Showed as:** with one network namespace a host, the leading coordinator's host lost its packets of over 1,000 bytes. One run each:
@@ -14,4 +14,5 @@
 - **Tried:** `maintenance/transfer-leadership`, sent from the leader's own host, had no answer in 15 s and no effect. Raft transfers the term only
   to a member that has the whole log. Removing the member needs a write too. Killing it resumed commits in about 4 s, but coordinators
   do not control etcd's processes.
-- **Test:** `test_etcd_leader_loses_its_large_packets`, expected to fail. It needs only etcd and a proxy, and passes if the leader is killed.
+- **Fix:** etcd's unit enables the kernel's probing of the path MTU; see [progress-clocks.md](../progress-clocks.md).
+- **Test:** `test_host_of_the_etcd_leader_loses_its_large_packets`.

@@ -1,4 +1,4 @@
-# A returning etcd member stops a majority from old images (open)
+# A returning etcd member stops a majority from old images
 
 - **Found by:** the independent test of the fleet's fixes.
 - **Showed as:** two coordinators and their etcd members were restored from old images, and continued after `history choose`. When the third
@@ -11,4 +11,4 @@
   a healthy job, both after a choice and after the return of the newer coordinator.
 - **Not tried:** removing the member during `history choose`. It would not cover the return without a choice, and the coordinators do not
   control etcd's processes. Once the member leads, its removal cannot commit.
-- **Test:** `test_etcd_member_returns_to_a_majority_from_old_images`, expected to fail. It is not strict, since the election is a race.
+- **Outcome:** a limit in `docs/guarantees.md`. `test_majority_from_old_images_continues_once_the_returned_member_is_stopped` tests the remedy.

@@ -1,4 +1,4 @@
-# Two etcd members that are created beside an old one exit (open)
+# Two etcd members that are created beside an old one exit
 
 - **Found by** the audit of shards.
 - **Showed as** no etcd majority, after two members were emptied and started with `etcd-new.yaml` while the third kept running with its data.
@@ -13,4 +13,4 @@
   | A new `initial-cluster-token` | They form a majority and ignore the old member |
 
 - **Why no file can fix it:** only the last is safe. But an emptied member has the same disk and files as at the job's first start, where it must use the third member's token. So a new token needs a step by the operator on each host, as emptying the third member does.
-- **Test:** `test_two_etcd_members_are_created_beside_an_old_one`, an expected failure.
+- **Outcome:** a limit in `docs/guarantees.md`. `test_new_cluster_follows_two_members_that_were_created_beside_an_old_one` tests the remedy.

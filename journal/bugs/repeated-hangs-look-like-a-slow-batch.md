@@ -12,7 +12,7 @@
   `test_both_holders_hang_twice_in_one_step`.
 - **Cost:** a slow call after a hang in the same step takes 10 s longer.
 
-## Open: the same call hangs again after its restart
+## A limit: the same call hangs again after its restart
 
 In seeds 550029 and 5893011, one call hung twice on one of two holders, with no spare. The second attempt has a timeout of 60 s. If the call hangs
 twice on all holders, it has none. Seeds 890218 and 5592519 are such cases: both holders of a stage hung, and the one that restarted hung again.
@@ -27,4 +27,5 @@ second executor's memory. An attempt that gave the second try 20 s too only move
 | It hangs twice | 80 s | 41 s, and the seed passes |
 | It hangs three times | over 200 s | 101 s |
 
-`test_executor_hangs_cause_no_lasting_model_error` and `test_same_call_hangs_twice_on_both_holders` are expected to fail.
+The restarts now continue with a doubling timeout, also if all holders hang ([progress-clocks.md](../progress-clocks.md)).
+`test_call_that_hangs_repeatedly_is_restarted_until_it_returns` tests that.

@@ -1,4 +1,4 @@
-# A silent name server delays every new connection (open)
+# A silent name server delays every new connection
 
 - **Found by:** the independent test that records clients' requests.
 - **Symptom:** In a fleet of DNS names whose first name server was silent, a worker's crash stalled a small job for 11 to 20 s, and the leader could
@@ -17,4 +17,5 @@
 - **Why it was undone:** the independent test of the fix moved a worker's record while its old process ran, with lookups of 0.4 s. A learner dialed the
   cached address, the old process accepted, and nothing committed for the rest of the trial. Another attempt must close a name's connections when its result changes.
   A prototype that did so stalled for 2.5 s in one run of that trial, and was not tested further.
-- **Test:** `test_known_name_is_dialed_while_the_name_server_is_silent`, expected to fail.
+- **Fix:** the same cache, and a dialed connection is closed within 1 s once its name's newest result lacks its address. The stall was not measured again.
+- **Tests:** `tests/transport/test_name_lookups.py`.

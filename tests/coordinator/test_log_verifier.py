@@ -10,6 +10,7 @@ from livestage.coordinator.consensus.lineage import MAX_ENDED_TERMS, Lineage
 from livestage.coordinator.consensus.peers import WORKER_TIMEOUT_S
 from livestage.coordinator.errors import SequenceConflictError, UnavailableError
 from livestage.coordinator.health import _check_coordinators
+from livestage.coordinator.readiness import STALLED_DISK_PROBLEM
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import Heartbeat
 from livestage.protocol.records import ControlKind
@@ -274,19 +275,37 @@ def test_batch_is_accepted_although_no_worker_stores_a_witness(
     assert fleet.submit_batch("last") == fleet.head + 2
 
 
-HUNG_SPARE_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an acknowledgement waits for a live worker's witness"
-)
-
-
-@pytest.mark.parametrize("disk_slowdown", [1.0, pytest.param(1e6, marks=HUNG_SPARE_MARK, id="hung")])
-def test_halted_job_with_one_spare_accepts_a_batch(fleet: StoppedFleet, disk_slowdown: float) -> None:
+def stop_all_workers_but_one_spare(fleet: StoppedFleet, disk_slowdown: float) -> None:
     fleet.boot_nodes(fleet.cluster.coordinators + fleet.cluster.workers, "current")
     fleet.get_leader()
     (spare := fleet.spares[0]).disk_slowdown = disk_slowdown
     fleet.stop_nodes([node for node in fleet.cluster.workers if node is not spare])
     fleet.simulation.scheduler.run_for(24)
+
+
+def test_halted_job_with_one_spare_accepts_a_batch(fleet: StoppedFleet) -> None:
+    stop_all_workers_but_one_spare(fleet, disk_slowdown=1.0)
     assert fleet.submit_batch("next") == fleet.head + 1
+
+
+@pytest.mark.parametrize("remedy", ["disk_recovers", "spare_stops"])
+def test_leader_names_the_hung_disk_of_the_only_worker_and_keeps_its_term(
+    fleet: StoppedFleet, remedy: str
+) -> None:
+    stop_all_workers_but_one_spare(fleet, disk_slowdown=1e6)
+    spare, term, results = fleet.spares[0], fleet.simulation.history.term, []
+    leader = fleet.cluster.get_leader().process.machine
+    leader.submit_batch("next", 1, NORMAL_BATCH + b"next", 8, results.append)
+    fleet.simulation.scheduler.run_for(60)
+    assert (results, fleet.simulation.history.term) == ([], term)
+    problems = {worker.name: worker.problem for worker in fleet.get_status().workers}
+    assert problems[spare.name] == STALLED_DISK_PROBLEM
+    if remedy == "disk_recovers":
+        spare.disk_slowdown = 1.0
+    else:
+        fleet.stop_nodes([spare])
+    fleet.simulation.scheduler.run_for(5)
+    assert results == [fleet.head + 1]
 
 
 def test_only_its_producer_notices_the_loss_of_a_batch_that_no_worker_witnessed(fleet: StoppedFleet) -> None:

@@ -1,4 +1,4 @@
-"""Open bugs: the coordinators misreport the workers of another history, before and after `history choose`."""
+"""Open bug: the coordinators misreport the workers of another history after `history choose`."""
 
 import contextlib
 
@@ -8,40 +8,7 @@ from livestage.protocol.errors import LivestageError
 from tests.coordinator.calls import call_method
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.settings import Settings
-from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
-from tests.simulation.test_histories import StoppedFleet
-
-
-@pytest.fixture
-def fleet():
-    with create_simulation(settings=Settings(server_count=8, holders_per_stage=2)) as simulation:
-        yield StoppedFleet(simulation)
-
-
-def restart_beside_other_history(fleet):
-    """Restart coordinators whose key verifies no running worker's witness, as with an image of 0.1."""
-    coordinators = fleet.cluster.coordinators
-    fleet.boot_nodes(coordinators + fleet.spares, "empty", True)
-    fleet.override_start()
-    fleet.commit_batch("second")
-    fleet.simulation.scheduler.run_for(3)
-    fleet.stop_nodes(coordinators + fleet.spares)
-    for node in coordinators:
-        fleet.cluster.start_node(node)
-    fleet.boot_nodes(fleet.holders[0] + fleet.holders[1], "current", duration_s=20)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an open start gate reports the conflict")
-def test_waiting_coordinator_names_the_workers_of_another_history(fleet):
-    restart_beside_other_history(fleet)
-    assert "two histories" in fleet.list_machines()[0].node.summarize_history().problem
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the choice opens only its own start gate")
-def test_leader_follows_a_choice_without_the_chosen_holders(fleet):
-    restart_beside_other_history(fleet)
-    call_method(fleet.simulation, "choose_own_history", node=fleet.cluster.coordinators[0])
-    assert fleet.simulation.scheduler.run_until(fleet.get_status, RESUME_LIMIT_S), "no coordinator leads"
+from tests.simulation.simulation import create_simulation
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker that left its history stays a holder")

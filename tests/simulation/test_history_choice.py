@@ -92,3 +92,31 @@ def test_choice_does_not_hide_a_later_rollback_of_the_chosen_history(fleet):
     fleet.simulation.scheduler.run_for(20)
     assert fleet.get_status() is None
     assert "acknowledged data is missing" in fleet.list_machines()[0].node.find_refusal()
+
+
+@pytest.fixture
+def restarted_fleet():
+    """Restart coordinators whose key verifies no running worker's witness, as with an image of 0.1."""
+    with create_simulation(settings=Settings(server_count=8, holders_per_stage=2)) as simulation:
+        fleet = StoppedFleet(simulation)
+        coordinators = fleet.cluster.coordinators
+        fleet.boot_nodes(coordinators + fleet.spares, "empty", True)
+        fleet.override_start()
+        fleet.commit_batch("second")
+        fleet.simulation.scheduler.run_for(3)
+        fleet.stop_nodes(coordinators + fleet.spares)
+        for node in coordinators:
+            fleet.cluster.start_node(node)
+        fleet.boot_nodes(fleet.holders[0] + fleet.holders[1], "current", duration_s=20)
+        yield fleet
+
+
+def test_waiting_coordinator_names_the_workers_of_another_history(restarted_fleet):
+    fleet = restarted_fleet
+    assert "two histories" in fleet.list_machines()[0].node.summarize_history().problem
+
+
+def test_leader_follows_a_choice_without_the_chosen_holders(restarted_fleet):
+    fleet = restarted_fleet
+    call_method(fleet.simulation, "choose_own_history", node=fleet.cluster.coordinators[0])
+    assert fleet.simulation.scheduler.run_until(fleet.get_status, RESUME_LIMIT_S), "no coordinator leads"

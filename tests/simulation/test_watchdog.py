@@ -16,7 +16,7 @@ from tests.simulation.test_faulty_servers import TWO_HOLDERS
 from tests.simulation.test_shard_faults import SHARDED
 
 
-@pytest.mark.parametrize("delays_s", [(24, 24), (15, 35), (35, 15), (200, 300), (24, 24, 24)])
+@pytest.mark.parametrize("delays_s", [(24, 24), (15, 35), (35, 15), (24, 24, 24)])
 def test_call_that_is_slow_on_every_holder_is_left_running(delays_s: tuple[int, ...]) -> None:
     """One holder restarts once, which delays the commit only if it needs that holder."""
     settings = replace(TWO_HOLDERS, holders_per_stage=len(delays_s), server_count=3 * len(delays_s) + 2)
@@ -125,7 +125,7 @@ def measure_delayed_step(delays_s: list[Delays]) -> tuple[float, int]:
         for node, holder_delays_s in zip(cluster.get_holders(1), delays_s, strict=True):
             delay_forward_passes(cluster.executors[node.name], head + 1, holder_delays_s)
         resume_feed(simulation)
-        has_committed = scheduler.run_until(lambda: simulation.history.head > head, 200)
+        has_committed = scheduler.run_until(lambda: simulation.history.head > head, 300)
         return scheduler.now - start_time if has_committed else math.inf, scheduler.coverage["halted"]
 
 
@@ -148,3 +148,23 @@ def test_slow_call_is_left_running_after_another(
 
 def test_both_holders_hang_twice_in_one_step() -> None:
     assert run_seed(2840286).violation is None
+
+
+@pytest.mark.parametrize("delays_s", [(75, 100), (100, 75)])
+def test_very_slow_call_takes_at_most_the_sum_of_its_durations(delays_s: tuple[int, int]) -> None:
+    """One holder keeps restarting it, but only until the other's call has returned."""
+    duration_s, halt_count = measure_delayed_step([[[delay_s], [0]] for delay_s in delays_s])
+    assert duration_s <= sum(delays_s) + 5
+    assert halt_count == 0
+
+
+@pytest.mark.parametrize(
+    ("hanging_holder_count", "hang_count", "timeouts_s"), [(1, 3, [60, 120]), (2, 2, [60])]
+)
+def test_call_that_hangs_repeatedly_is_restarted_until_it_returns(
+    hanging_holder_count: int, hang_count: int, timeouts_s: list[int]
+) -> None:
+    """With two such holders, the second starts its own attempts once the first has shown a hang."""
+    delays_s = [[[HANG_S] * hang_count * (index < hanging_holder_count) + [0], [0]] for index in range(2)]
+    duration_s, _ = measure_delayed_step(delays_s)
+    assert duration_s <= TIMEOUTS.hang_s + hanging_holder_count * sum(timeouts_s) + 5

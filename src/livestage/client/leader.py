@@ -18,7 +18,13 @@ import msgspec
 
 from livestage.client.connection import Attempt, ConnectionPool
 from livestage.client.errors import AccessDeniedError, UnavailableError
-from livestage.protocol.api import ErrorCode, ErrorResponse, LeaderResponse, UnreachableLeaderRequest
+from livestage.protocol.api import (
+    PADDING_HEADERS,
+    ErrorCode,
+    ErrorResponse,
+    LeaderResponse,
+    UnreachableLeaderRequest,
+)
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.nodes import CoordinatorEndpoint
 
@@ -206,7 +212,7 @@ class LeaderTracker:
 
 def _poll_leadership(attempt: Attempt, known_term: int | None) -> LeaderResponse:
     query = "" if known_term is None else f"?known_term={known_term}&wait_s={WATCH_WAIT_S}"
-    response = attempt.send_request("GET", f"/v1/leader{query}", None, WATCH_TIMEOUT_S)
+    response = attempt.send_request("GET", f"/v1/leader{query}", None, WATCH_TIMEOUT_S, PADDING_HEADERS)
     body = response.read()
     if response.status == 200:
         return msgspec.json.decode(body, type=LeaderResponse)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from livestage.coordinator import schema
 from livestage.coordinator.consensus.election import Election
-from livestage.coordinator.consensus.handover import YIELD_INTERVAL_S, Handover
+from livestage.coordinator.consensus.handover import Handover, Obstacle
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.consensus.replicated_store import ReplicatedStore
 from livestage.coordinator.consensus.set_announcer import SetAnnouncer
@@ -102,8 +102,8 @@ class Node:
         """Those whose logs may be of another history."""
         self._abandoned_step: int | None = None
         """The missing step without which an operator has told this process to lead."""
-        self._connected_time = 0.0
-        self._yield_time = -YIELD_INTERVAL_S
+        self._is_chosen = False
+        """See `CoordinatorHeartbeat.is_chosen`."""
         for problem in disk.problems:
             context.report_disk_problem(problem)
         self.revocations.update_list()
@@ -118,12 +118,12 @@ class Node:
         self.revocations.handle_tick(self.leader)
         self._check_caught_up()
         self.election.handle_tick()
+        self._is_chosen &= self.election.leader is None
         if self.leader is not None:
             if self.copy.pending_abandoned_terms:  # Any write stores them, but an idle job has none.
                 self.leader.writer.force_write()
             self.leader.handle_tick()
-            self._yield_if_isolated(self.leader)
-        self.handover.handle_tick()
+        self.handover.handle_tick(self._find_fleet_obstacle())
         if self.leader is not None and self.leader.coordinator_changes.should_release_term():
             self.election.release_term()
         if self._context.is_listed:
@@ -182,6 +182,7 @@ class Node:
             heard_coordinators=tuple(self.peers.get_live_peers()),
             worker_count=self.peers.count_workers(),
             redirected_producers=self.handover.list_redirected_producers(),
+            is_chosen=self._is_chosen,
             disk_problem_count=context.disk_problem_count,
             last_disk_problem=context.last_disk_problem,
         )
@@ -227,7 +228,7 @@ class Node:
                 f"{last_remedy}"
             )
         if not (self.has_caught_up or self.start_gate.has_sufficient_reports()):
-            return self.start_gate.describe_wait()
+            return self.witnesses.describe_other_history() or self.start_gate.describe_wait()
         return None
 
     def find_history_problem(self) -> str | None:
@@ -278,11 +279,12 @@ class Node:
             raise InvalidInputError(problem)
         step = self._local_log.verifier.find_missing_step()
         if election.leader is None and step not in (None, self._abandoned_step):
-            self._abandoned_step, self.start_gate.is_overridden = step, True
+            self._abandoned_step = step
+            self._is_chosen = self.start_gate.is_overridden = True
             message = f"an operator let {name} lead, although no live coordinator has step {step}"
             self._context.report_incident("history_chosen", message)
         if witnesses := self.witnesses.list_conflicting_witnesses():
-            self.start_gate.is_overridden = True
+            self._is_chosen = self.start_gate.is_overridden = True
         for witness in filter(self.copy.lineage.is_authentic, witnesses):
             election.observe_term(witness.position.term)
         if self.copy.abandon_witnesses(witnesses):
@@ -431,6 +433,8 @@ class Node:
                 status=status,
                 worker_count=0,
             )
+        elif heartbeat.is_chosen and heartbeat.copy_position == self.copy.position:
+            self.start_gate.is_overridden = True
         self.peers.handle_heartbeat(sender, heartbeat)
         self.election.handle_heartbeat(sender, heartbeat)
         self._handle_witnesses()
@@ -459,7 +463,9 @@ class Node:
         verdict = self.witnesses.handle_report(sender, witness)
         if verdict is Verdict.VALID:
             self.peers.record_worker(sender)
-            self.witnesses.record_failed_write(sender, heartbeat.failed_witness_position)
+            self.witnesses.record_writes(
+                sender, heartbeat.failed_witness_position, heartbeat.pending_witness_position
+            )
             version = heartbeat.coordinator_set_version
             self._announcer.handle_worker_version(sender, version, is_leader=self.leader is not None)
         self._handle_witnesses()
@@ -494,7 +500,6 @@ class Node:
         if not result.is_applied:
             self.election.step_down()
             return
-        self._connected_time = self._context.get_time()
         self._context.environment.log_event("leader_elected", term=self.election.term)
         self.revocations.update_list()
         self.leader = Leader(
@@ -525,19 +530,11 @@ class Node:
         self.revocations.update_list()
         self.send_heartbeats()
 
-    def _yield_if_isolated(self, leader: Leader) -> None:
-        now_time = self._context.get_time()
-        own_count, peer_count = leader.fleet.count_live_workers(), self.peers.get_highest_worker_count()
-        is_blocked = (
-            peer_count > own_count
-            and now_time - self._yield_time > YIELD_INTERVAL_S
-            and leader.fleet.get_short_stages()
-        )
-        is_count_incomplete = leader.fleet.registrations or leader.fleet.get_rollback_evidence()
-        if is_count_incomplete or not (2 * own_count < peer_count or is_blocked):
-            self._connected_time = now_time
-        elif now_time - self._connected_time > TIMEOUTS.demotion_s:
-            self._yield_time = now_time
-            message = f"{self._context.name} reaches {own_count} workers and a peer hears {peer_count}"
-            self._context.report_incident("leader_isolated", message)
-            self.election.release_term()
+    def _find_fleet_obstacle(self) -> Obstacle | None:
+        if self.leader is None or (fleet := self.leader.fleet).registrations or fleet.get_rollback_evidence():
+            return None  # The count is incomplete.
+        own_count, peer_count = fleet.count_live_workers(), self.peers.get_highest_worker_count()
+        if not (2 * own_count < peer_count or (own_count < peer_count and fleet.get_short_stages())):
+            return None
+        description = f"{self._context.name} reaches {own_count} workers and a peer hears {peer_count}"
+        return Obstacle(description, TIMEOUTS.demotion_s)

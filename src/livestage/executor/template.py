@@ -159,9 +159,9 @@ class ExecutorTemplate:
 
     def _replace_process(self) -> None:
         self._stop_process()
+        control, child_control = create_socket_pair()  # If this fails, the next attempt needs a valid socket.
         self._control.close()
-        self._result, self._first_request_time = b"", math.inf
-        self._control, child_control = create_socket_pair()
+        self._control, self._result, self._first_request_time = control, b"", math.inf
         with child_control:
             self.pid, self._exit_code = self._spawn_process(child_control), None
 

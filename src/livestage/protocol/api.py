@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.job import JobManifest
-from livestage.protocol.nodes import NodeName
+from livestage.protocol.nodes import PACKET_PADDING, NodeName
 from livestage.protocol.records import CommitRecord, ControlKind
 
 MAX_JSON_BODY_BYTES = 256 << 10
@@ -19,6 +19,8 @@ MAX_INTEGER = (1 << 63) - 1
 MSGPACK_CONTENT_TYPE = "application/msgpack"
 PEER_READS_HEADER = "Livestage-Peer-Reads"
 """With the value `true`, the leader may return steps from a peer's log."""
+PADDING_HEADERS = {"Livestage-Padding": PACKET_PADDING}
+"""Of the request for the leader, and of its response."""
 DASHBOARD_HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'",
     "X-Content-Type-Options": "nosniff",

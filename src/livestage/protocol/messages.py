@@ -175,6 +175,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The holders of adjacent stages that have answered since `answered_probe` was requested."""
     failed_witness_position: Position = Position()
     """That of the last witness whose write has ended, if it failed."""
+    pending_witness_position: Position = Position()
+    """That of the newest witness whose write has not ended."""
 
 
 class ReportRevocations(Message, frozen=True):

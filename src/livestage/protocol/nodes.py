@@ -20,6 +20,8 @@ def split_address(address: str) -> tuple[str, int]:
     return host.removeprefix("[").removesuffix("]"), int(port)
 
 
+PACKET_PADDING = "0" * 1500
+"""Fills a packet, so that a link which loses only large ones, as with a wrong MTU, fails a liveness check."""
 DEFAULT_RESTART_TIME_S = 30.0
 MAX_ZONE_LENGTH = 64
 """In bytes of UTF-8."""

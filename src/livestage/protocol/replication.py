@@ -2,6 +2,7 @@
 
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.messages import BulkMessage, Message, ReadinessProbe
+from livestage.protocol.nodes import PACKET_PADDING
 from livestage.protocol.status import CoordinatorStatus
 from livestage.protocol.witness import Position, Witness
 
@@ -48,6 +49,9 @@ class CoordinatorHeartbeat(Message, frozen=True, kw_only=True):
     """They keep returning to the sender, which could lead. See `handover.py`."""
     spool_ranges: tuple[tuple[int, int], ...]
     """The half-open ranges of all steps in the sender's spool, also those from before its restart."""
+    is_chosen: bool
+    """An operator chose the sender's history, and no leader has followed yet. Equal copies then count."""
+    padding: str = PACKET_PADDING
 
 
 class TrimRequest(Message, frozen=True):

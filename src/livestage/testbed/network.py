@@ -182,6 +182,14 @@ class ShapedNetwork:
         ]
         return self._add_fault(priority, rules)
 
+    def drop_large_packets(self, name: str, max_bytes: int) -> None:
+        """From now on, drop the host's outgoing packets over `max_bytes` without an ICMP error."""
+        self._namespaces[name].run_batch("ip", [f"link set {_HOST_DEVICE} gso_max_segs 1"])
+        device = self._devices[name]
+        # With the device's MTU, the router would send the other hosts an ICMP error.
+        route = f"route replace {self._addresses[name]}/32 dev {device} mtu lock 1500"
+        self._router.run_batch("ip", [f"link set {device} mtu {max_bytes}", route])
+
     def partition(self, names: Collection[str]) -> Callable[[], None]:
         """Separate these hosts from all others and from the caller, until the returned function is called."""
         priority = self._allocate_priority()

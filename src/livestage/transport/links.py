@@ -47,6 +47,7 @@ class ConnectionState:
     open_time: float
     handshake_ended: asyncio.Event | None = None
     """Set on the dialing side."""
+    dialed_ip_address: str | None = None
     identity: Identity | None = None
     issuer: object = None
     certificate: dict[str, Any] | None = None

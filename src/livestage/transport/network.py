@@ -9,6 +9,7 @@ node's address counts. If the `Hello` frames do not show which one that is, dial
 """
 
 import asyncio
+import contextlib
 import secrets
 import socket
 import time
@@ -44,6 +45,7 @@ from livestage.transport.identity import (
 )
 from livestage.transport.links import ConnectionState, Link
 from livestage.transport.listener import Listener
+from livestage.transport.name_cache import NameCache
 from livestage.transport.permissions import PERMITTED_TYPES
 from livestage.transport.rate_limiter import RateLimiter
 from livestage.transport.tls_stream import TlsStream
@@ -90,6 +92,7 @@ class Network:
         self._deliver = deliver
         self._log_event = log_event
         self._addresses: dict[str, str] = {}
+        self._name_cache = NameCache()
         self._own_address = ""
         self._dialed_sessions: dict[str, str] = {}
         """Of the process that last answered at each peer's address."""
@@ -128,6 +131,8 @@ class Network:
 
     def set_address(self, peer: str, address: str) -> None:
         previous, self._addresses[peer] = self._addresses.get(peer), address
+        if previous != address and not self._is_client:  # A client dials few of its addresses.
+            self._name_cache.prefetch_address(address)
         if previous is None:
             self._order_connections(peer)
         elif previous != address:  # A process with that name can still run at the previous address.
@@ -368,7 +373,7 @@ class Network:
         """Dial although `link` has a connection, to reach the process that is at the peer's address now."""
         address = self._addresses[link.peer]
         try:
-            tcp_socket = await sockets.connect_socket(address)
+            tcp_socket = await sockets.connect_socket(address)  # A cached result could be the old host.
             if address == self._addresses[link.peer]:
                 await self._start_handshake(tcp_socket, link, secrets.randbits(63), is_stripe=False).wait()
             else:
@@ -390,7 +395,7 @@ class Network:
             self.run_callback(task.result)
 
     async def _dial_once(self, link: Link) -> None:
-        tcp_socket = await sockets.connect_socket(self._addresses[link.peer])
+        tcp_socket = await sockets.connect_socket(self._addresses[link.peer], self._name_cache)
         if link.connections:
             tcp_socket.close()
         else:
@@ -398,7 +403,7 @@ class Network:
 
     async def _dial_stripe(self, link: Link, connection_id: int) -> None:
         try:
-            tcp_socket = await sockets.connect_socket(self._addresses[link.peer])
+            tcp_socket = await sockets.connect_socket(self._addresses[link.peer], self._name_cache)
             self._start_handshake(tcp_socket, link, connection_id, is_stripe=True)
         except _DIAL_ERRORS as error:  # The set works with fewer connections.
             self._log_problem("dial_failed", link.peer, f"{self._addresses[link.peer]}: {error}")
@@ -410,6 +415,8 @@ class Network:
         handshake_ended = asyncio.Event()
         state = ConnectionState(link.peer, link, time.monotonic(), handshake_ended)
         state.connection_id, state.is_stripe = connection_id, is_stripe
+        with contextlib.suppress(OSError):  # The handshake reports a connection that was reset.
+            state.dialed_ip_address = tcp_socket.getpeername()[0]
         self._open_connection(TlsStream(tcp_socket, self._client_context), state).start_handshake()
         return handshake_ended
 
@@ -438,6 +445,11 @@ class Network:
         now = time.monotonic()
         for connection, state in list(self._states.items()):
             if state.issuer is not None and state.issuer not in self._client_context.authority_names:
+                connection.close()
+            elif state.dialed_ip_address and self._name_cache.has_moved(
+                self._addresses.get(state.label, ""), state.dialed_ip_address
+            ):
+                self._dialed_sessions.pop(state.label, None)
                 connection.close()
             elif state.permitted_types is None and now - state.open_time > HANDSHAKE_TIMEOUT_S:
                 connection.close(TimeoutError(f"no handshake within {HANDSHAKE_TIMEOUT_S} s"))

@@ -7,11 +7,12 @@ import ipaddress
 import os
 import socket
 import struct
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.nodes import split_address
 from livestage.transport.frames import Channel
+from livestage.transport.name_cache import NameCache
 
 UNACKNOWLEDGED_TIMEOUT_S = 3.0
 """The kernel closes a connection whose data is unacknowledged, or whose window is zero, for this long."""
@@ -157,14 +158,14 @@ def _bind_listener(host: str, port: int) -> socket.socket:
         return listener.dup()
 
 
-async def connect_socket(address: str) -> socket.socket:
+async def connect_socket(address: str, name_cache: NameCache | None = None) -> socket.socket:
     """Return a connected socket, or raise `OSError`.
 
     The kernel repeats a lost SYN after a second or more. A new attempt every `DIAL_INTERVAL_S`, beside
     the earlier ones, finds a restored link sooner and still succeeds over a long round trip. The attempts
     take the addresses of a DNS name in turn.
     """
-    targets = await _resolve_address(address)
+    targets = await (name_cache or NameCache()).resolve_address(address)
     loop = asyncio.get_running_loop()
     attempts: list[socket.socket] = []
     errors: list[OSError] = []
@@ -201,13 +202,3 @@ async def connect_socket(address: str) -> socket.socket:
         for attempt in attempts:
             loop.remove_writer(attempt.fileno())
             attempt.close()
-
-
-async def _resolve_address(address: str) -> list[tuple[int, Any]]:
-    host, port = split_address(address)
-    try:
-        version = ipaddress.ip_address(host).version
-    except ValueError:
-        results = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        return [(family, target) for family, _, _, _, target in results]
-    return [(socket.AF_INET if version == 4 else socket.AF_INET6, (host, port))]

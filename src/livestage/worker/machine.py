@@ -395,6 +395,7 @@ class WorkerMachine:
             proposal_result=self._revisions.get_proposal_result(session),
             witness=self._witnesses.durable_witness,
             failed_witness_position=self._witnesses.failed_position,
+            pending_witness_position=self._witnesses.pending_position,
             coordinator_set_version=self._coordinators.version,
             uptime_s=0.0 if view else max(0.0, self._outbox.now - self._start_time),
         )

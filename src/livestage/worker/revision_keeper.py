@@ -2,18 +2,20 @@
 
 A trial checks the fingerprint, builds the worker's stage in a standby executor, and loads the settled state.
 A learner that refuses the job has no settled state, so it replays its disk as it would after the update.
+
+Every refusal expires: the check is repeated with a doubling delay, and if it passes, so is a failed build.
 """
 
-import math
 from dataclasses import dataclass
 
 from livestage.protocol.environment import Lane
 from livestage.protocol.executors import Installations
 from livestage.protocol.messages import MAX_TRACEBACK_LENGTH, Role, View
+from livestage.protocol.progress_clock import ProgressClock
 from livestage.protocol.records import Revision
 from livestage.protocol.revisions import Proposal, ProposalResult
 from livestage.protocol.state import StateImage
-from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.worker.actions import InstallationTask, Outbox, SelectRevisions, TaskFinished
 from livestage.worker.record_fetcher import MAX_ATTEMPT_COUNT
 from livestage.worker.report import Report
@@ -60,9 +62,7 @@ class RevisionKeeper:
         self._report = report
         self._checked_revision = self._current_revision = checked_revision
         self._selection = SelectRevisions(checked_revision, None, retains_earlier=False)
-        self._failed_check_count = 0
-        self._retry_time = math.inf
-        """When to repeat a check that ended without a result, such as an import that was killed."""
+        self._refusal_clock = ProgressClock()
 
     def get_proposal_result(self, session: StageSession | None) -> ProposalResult | None:
         """A trial that passed without a state is repeated once the worker has one."""
@@ -84,6 +84,10 @@ class RevisionKeeper:
             selection = SelectRevisions(view.proposal.revision, view.proposal, retains_earlier=True)
             self._check_replay(view.proposal, session)
         self._current_revision = view.revision
+        if self._report.refusal is None:
+            self._refusal_clock.stop()
+            if view.is_holder and session is not None and session.stepper.image is not None:
+                self._refusal_clock.record_progress()
         if selection != self._selection:
             if view.proposal != self._selection.proposal:
                 self._proposal_result = None
@@ -95,7 +99,9 @@ class RevisionKeeper:
             self._outbox.start_task(_CheckRevision(view.revision))
         elif view.proposal is not None and self.get_proposal_result(session) is None:
             self._outbox.start_task(_PrepareProposal(view.proposal, view.stage))
-        elif self._outbox.now >= self._retry_time:
+        elif self._report.refusal is not None and self._refusal_clock.check_expiry(
+            self._outbox.now, TIMEOUTS.retry_s
+        ):
             self._outbox.start_task(_CheckRevision(view.revision))
 
     def handle_view(self, view: View, session: StageSession | None) -> None:
@@ -111,18 +117,12 @@ class RevisionKeeper:
             case _CheckRevision(revision) if revision == self._current_revision:
                 self._checked_revision = revision
                 self._report.record_refusal(error)
-                self._schedule_retry(has_failed=isinstance(event.result, Exception))
             case _PrepareProposal(proposal, int(stage)) if error is None and image is not None:
                 self._outbox.start_task(_LoadStandby(proposal, stage, image))
             case _PrepareProposal(proposal) | _LoadStandby(proposal):
                 self._loaded_stage = event.task.stage if isinstance(event.task, _LoadStandby) else None
                 self._proposal_result = ProposalResult(proposal.proposal_id, error)
                 self._outbox.log_event("revision_tried", revision=proposal.revision.number, error=error)
-
-    def _schedule_retry(self, has_failed: bool) -> None:
-        delay_s = compute_backoff(TIMEOUTS.retry_s, self._failed_check_count, TIMEOUTS.absence_s)
-        self._retry_time = self._outbox.now + delay_s if has_failed else math.inf
-        self._failed_check_count = self._failed_check_count + 1 if has_failed else 0
 
     def _check_replay(self, proposal: Proposal, session: StageSession | None) -> None:
         result = self._proposal_result

@@ -2,7 +2,8 @@
 
 One worker cannot tell a slow call from a hung one, so each further attempt gets a longer timeout.
 A call that is slow on every holder may have hung on all, so one restarts once, and the rest do if that helps.
-That repeats for each call of a step, until one is slow again after its restart.
+That repeats for each call of a step. If a call is slow again after its restart, only that holder keeps
+restarting it, with a doubling timeout, so every finite series of hangs ends.
 """
 
 from livestage.protocol.environment import Lane
@@ -20,6 +21,11 @@ def _get_call_key(task: Task | None) -> tuple[object, ...]:
     return (task.stream, task.direction, task.microbatch) if isinstance(task, RunPass) else (type(task),)
 
 
+def _compute_retry_timeout(interrupted_s: float) -> float:
+    """Return the timeout after an attempt of `interrupted_s`. A slow call is likelier than two hangs."""
+    return max(TIMEOUTS.absence_s, 2 * interrupted_s) if interrupted_s else 0.0
+
+
 class Watchdog:
     def __init__(self, outbox: Outbox) -> None:
         self.slow_step = _NO_STEP
@@ -32,6 +38,8 @@ class Watchdog:
         self._restarted_step = _NO_STEP
         self._restarted_calls: list[tuple[object, ...]] = []
         """The keys of the restarted calls of `_restarted_step`."""
+        self._retry_timeout_s = 0.0
+        """The least duration of the next restarted call, unless the last restart has ended a hang."""
         self._has_peer_hung = False
         """Whether the last restart was requested because another holder's restart had ended a slow call."""
         self._idle_s: float | None = None
@@ -80,19 +88,24 @@ class Watchdog:
         elif view.should_restart_call and self._has_peer_hung and self._restarted_step == step:
             self._shared_s = {}  # The other holders' calls had hung, so their durations are no estimate.
         expected_s = 0.0 if step == _NO_STEP else max(last_compute_s, self._shared_s.get(step, 0.0))
-        timeout_s = max(TIMEOUTS.hang_s, OVERDUE_STEP_FACTOR * max(expected_s, self.get_hang_duration(step)))
+        timeout_s = max(
+            TIMEOUTS.hang_s,
+            OVERDUE_STEP_FACTOR * expected_s,
+            _compute_retry_timeout(self.get_hang_duration(step)),
+        )
         if self._running_s > timeout_s:
             self._hung_s[step] = self._running_s
             self._interrupt_executor()
         elif view.should_restart_call and step == view.head + 1 and self._running_s > restart_s:
             if self._restarted_step < step:
                 self._restarted_step, self._restarted_calls = step, []
-            if not self._restarted_calls or self.hung_step == step:
+            if not self._restarted_calls or self.hung_step == step or self._running_s > self._retry_timeout_s:
                 self._restart_call(task, view)
 
     def _restart_call(self, task: Task, view: View) -> None:
         self._restarted_calls.append(_get_call_key(task))
         self.restarted_task, self.hung_step, self._idle_s = task, _NO_STEP, 0.0
+        self._retry_timeout_s = _compute_retry_timeout(self._running_s)
         self._has_peer_hung = not view.is_step_slow
         self._interrupt_executor()
 

@@ -37,6 +37,10 @@ class WitnessKeeper:
     def is_discarding(self) -> bool:
         return self._discard is not None
 
+    @property
+    def pending_position(self) -> Position:
+        return Position() if self._newest_write is None else self._newest_write.witness.position
+
     def request_discard(self, request: DiscardWitness, coordinator: str) -> bool:
         """Return whether the request applies. The caller then ends its session."""
         if request.witness != self.durable_witness or self._newest_write or self._discard:

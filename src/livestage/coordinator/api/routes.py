@@ -162,9 +162,11 @@ class ClusterRoutes:
         sentences = [text for condition in critical for text in (condition.message, condition.advice) if text]
         problem = "opening its log" if node is None else " ".join(sentences) or None
         leader, coordinators = self._coordinator.get_leader(), self._coordinator.coordinator_set
-        return create_json_response(
+        response = create_json_response(
             api.LeaderResponse(self._config.name, term, leader, problem, coordinators)
         )
+        response.headers.update(api.PADDING_HEADERS)
+        return response
 
     async def _report_unreachable_leader(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.UnreachableLeaderRequest)

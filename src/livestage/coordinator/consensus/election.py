@@ -3,7 +3,8 @@
 A leader shows that it is alive in two ways: heartbeats to its peers, and a lease counter in the store.
 A follower takes over when both have stopped, so neither an election inside etcd nor one broken link
 causes a failover. Heartbeats carry the counter, so that a follower which finds the dead leader's last
-renewal in the store does not start its timeout again.
+renewal in the store does not start its timeout again. A leader that is too slow to claim its lease still
+shows progress by its writes, and the timeout grows with its delays (`election_backoff.py`).
 
 A candidate first brings its copy up to the store's contents. It then writes that copy with its term, which
 also rebuilds a store that was lost, damaged or rolled back.
@@ -16,6 +17,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus.election_backoff import ElectionBackoff
 from livestage.coordinator.consensus.integrity import add_checksum, is_store_intact, select_election_values
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.consensus.store_copy import StoreCopy
@@ -66,9 +68,11 @@ class Election:
         self.leader: str | None = None
         self.released_term = 0
         self.is_candidate = True
+        self.backoff = ElectionBackoff()
         self._leadership: Leadership | None = None
         """Set while this coordinator leads."""
         self._lease_count = 0
+        self._leader_position = Position()
         self._is_vacant = False
         self._heartbeat_time = self._confirmation_time = self._renewal_time = -STORE_TIMEOUT_S
         self._activity_time = context.get_time()
@@ -121,12 +125,19 @@ class Election:
         if heartbeat.lease_count is not None:
             self.leader = sender
             self._lease_count = max(self._lease_count, heartbeat.lease_count)
-            self._activity_time = self._heartbeat_time = self._context.get_time()
+            self._record_activity()
+            self._heartbeat_time = self._activity_time
             # The leader has just renewed its term, so this copy counts even if its own reads never return.
             self.has_read_store |= heartbeat.copy_position == self._copy.position
         elif heartbeat.released_term == self.term > 0:
             self.leader, self._is_vacant = None, True
             self._poll_store()
+        elif heartbeat.copy_leadership == (self.term, heartbeat.incarnation) and (
+            heartbeat.copy_position > self._leader_position
+        ):
+            self._record_activity()
+        if heartbeat.copy_leadership == (self.term, heartbeat.incarnation):
+            self._leader_position = heartbeat.copy_position
 
     def handle_tick(self) -> None:
         if self._leadership is not None:
@@ -153,6 +164,8 @@ class Election:
 
     def observe_term(self, term: int) -> None:
         if term > self.term:
+            if not (self._is_vacant or self.released_term == self.term):
+                self.backoff.record_gap(self._context.get_time(), timeout_fraction=1.0)
             self.step_down()
             self.term, self._lease_count = term, 0
             self.leader, self._is_vacant = None, False
@@ -170,6 +183,14 @@ class Election:
             check_invariant(self._copy.missing is None, "a leader lacks no witnessed transaction")
             check_invariant(not self._is_taking_over, "a leader is not a candidate")
 
+    def _get_takeover_timeout(self) -> float:
+        return self._timeout_s * self.backoff.factor
+
+    def _record_activity(self) -> None:
+        now_time = self._context.get_time()
+        self.backoff.record_gap(now_time, (now_time - self._activity_time) / self._get_takeover_timeout())
+        self._activity_time = now_time
+
     def _renew_lease(self, leadership: Leadership) -> None:
         sent_time = self._context.environment.get_time()
         if self._is_renewing or sent_time - self._renewal_time < RENEWAL_INTERVAL_S:
@@ -186,6 +207,9 @@ class Election:
                 return
             if result.is_applied and _decode_position(result.values) >= position:
                 self._confirmation_time = sent_time
+                now_time = self._context.get_time()
+                delay_s = self.get_unconfirmed_time()
+                self.backoff.record_gap(now_time, delay_s / self._get_takeover_timeout())
             else:
                 self.step_down()
 
@@ -250,14 +274,17 @@ class Election:
         lease_count = decode_value(election_values, schema.LEASE_KEY, int, 0)
         is_own_term = stored.term == self.term and stored.leader == self._context.name
         if stored.term == self.term and lease_count > self._lease_count:
-            self._lease_count, self._activity_time = lease_count, self._context.get_time()
+            self._lease_count = lease_count
+            self._record_activity()
             self.leader = None if is_own_term else stored.leader
         is_restarted_leader = is_own_term and stored.incarnation != self._context.incarnation
         is_vacant = self._is_vacant or self.term == 0 or is_restarted_leader
-        timeout_s = (0.0 if is_vacant else self._timeout_s) + self._get_candidate_delay()
-        if self._context.get_time() - self._activity_time < timeout_s:
+        silent_s = self._context.get_time() - self._activity_time - self._get_candidate_delay()
+        if silent_s < (0.0 if is_vacant else self._timeout_s):
             return
         self.leader = None
+        if not is_vacant and silent_s < self._get_takeover_timeout():
+            return
         if had_majority and self.is_candidate and self._can_lead() and not self._has_peer_with_newer_copy():
             self._take_over(values)
 

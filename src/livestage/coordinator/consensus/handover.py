@@ -1,25 +1,30 @@
 """Decides when a leader that still renews its lease should release its term to a follower that can do more.
 
-That affects only liveness: the successor is elected like any other.
+That affects only liveness: the successor is elected like any other. One clock times all obstacles, and its
+timeout doubles with each term that this coordinator gives up, since its successor may do no better.
 """
 
 import math
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from livestage.coordinator.consensus.election import Election
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.consensus.witnesses import Witnesses
 from livestage.coordinator.context import Context
+from livestage.protocol.progress_clock import ProgressClock
 from livestage.protocol.timeouts import TIMEOUTS
 
 Key = TypeVar("Key")
 
-YIELD_INTERVAL_S = 30.0
-"""Limits how often a leader that can write gives up its term, since its successor may do no better."""
 MAX_TRACKED_COUNT = 4096
 MAX_REPORTED_PRODUCERS = 8
 ANY_CLIENT = ""
 """Replaces the producer's name if a client has said that it cannot reach the leader."""
+
+
+class Obstacle(NamedTuple):
+    description: str
+    timeout_s: float
 
 
 class Handover:
@@ -35,8 +40,9 @@ class Handover:
         """By producer, when it last came back with such a request."""
         self._submission_times: dict[str, float] = {}
         """By producer, when it last reached this leader."""
-        self._unblocked_time = self._reachable_time = 0.0
-        self._yield_time = -YIELD_INTERVAL_S
+        self._clock = ProgressClock()
+        self._working_start_time = 0.0
+        """Since when this coordinator has led without an obstacle."""
 
     def record_submission(self, producer: str, sequence: int) -> None:
         if self._election.leader == self._context.name:
@@ -57,33 +63,35 @@ class Handover:
         is_eligible = producers and self._election.is_eligible_successor()
         return tuple(producers[:MAX_REPORTED_PRODUCERS]) if is_eligible else ()
 
-    def handle_tick(self) -> None:
-        now_time, peers = self._context.get_time(), self._peers
-        # A write that needs a witness blocks all others, also the first of a term and a registration.
-        if not (self._witnesses.get_wait_duration() > TIMEOUTS.retry_s and peers.get_highest_worker_count()):
-            self._unblocked_time = now_time
-        is_leader = self._election.leader == self._context.name
-        if (problem := self._describe_unreachable_api() if is_leader else None) is None:
-            self._reachable_time = now_time
-        if not is_leader:
-            return
-        # A follower's report can precede the request that it has redirected.
-        is_confirmed = now_time - self._reachable_time > TIMEOUTS.silence_s
-        # Unless a peer hears more workers, their disks may be slow, and then a longer wait succeeds.
-        is_outnumbered = peers.count_workers() < peers.get_highest_worker_count()
-        if now_time - self._unblocked_time > (TIMEOUTS.demotion_s if is_outnumbered else TIMEOUTS.trend_s):
-            self._release_term(
-                f"no worker stores the witness of {self._context.name}, and a peer hears workers"
-            )
-        elif problem and is_confirmed and now_time - self._yield_time > YIELD_INTERVAL_S:
-            self._yield_time = now_time
-            self._release_term(problem)
+    def handle_tick(self, fleet_obstacle: Obstacle | None) -> None:
+        now_time, election = self._context.get_time(), self._election
+        is_leader = election.leader == self._context.name
+        candidates = (
+            (self._find_witness_obstacle(), self._find_api_obstacle(), fleet_obstacle) if is_leader else ()
+        )
+        obstacle = min(filter(None, candidates), key=lambda item: item.timeout_s, default=None)
+        if obstacle is not None or not is_leader:
+            self._working_start_time = now_time
+        if obstacle is None:
+            self._clock.stop()
+            if now_time - self._working_start_time > TIMEOUTS.trend_s:
+                self._clock.record_progress()
+        elif self._clock.check_expiry(now_time, obstacle.timeout_s * election.backoff.factor):
+            self._context.report_incident("leader_isolated", obstacle.description)
+            election.release_term()
 
-    def _release_term(self, problem: str) -> None:
-        self._context.report_incident("leader_isolated", problem)
-        self._election.release_term()
+    def _find_witness_obstacle(self) -> Obstacle | None:
+        """A write that needs a witness blocks all others, also the first of a term and a registration."""
+        peer_count = self._peers.get_highest_worker_count()
+        if self._witnesses.get_wait_duration() <= TIMEOUTS.retry_s or not peer_count:
+            return None
+        description = f"no worker stores the witness of {self._context.name}, and a peer hears workers"
+        if self._peers.count_workers() < peer_count:
+            return Obstacle(description, TIMEOUTS.demotion_s)
+        # If the workers hear this leader, and only their disks are slow, no successor is faster.
+        return None if self._witnesses.has_reached_all_workers() else Obstacle(description, TIMEOUTS.trend_s)
 
-    def _describe_unreachable_api(self) -> str | None:
+    def _find_api_obstacle(self) -> Obstacle | None:
         limit_time = self._context.get_time() - TIMEOUTS.trend_s
         for name, peer in self._peers.get_live_peers().items():
             # One that hears fewer workers may be unable to commit, which would stop every producer.
@@ -93,7 +101,9 @@ class Handover:
             for producer in peer.redirected_producers if can_succeed else ():
                 if producer == ANY_CLIENT or self._submission_times.get(producer, -math.inf) < limit_time:
                     client = f"producer {producer!r}" if producer else "a client"
-                    return f"{client} reaches {name}, and not the leader {self._context.name}"
+                    description = f"{client} reaches {name}, and not the leader {self._context.name}"
+                    # A follower's report can precede the request that it has redirected.
+                    return Obstacle(description, TIMEOUTS.silence_s)
         return None
 
     def _record_redirect(self, producer: str, request_id: int | str) -> None:

@@ -25,7 +25,7 @@ _EMPTY_DISK = _Report(NO_WITNESS, None)
 class StartGate:
     def __init__(self, context: Context, peers: Peers, copy: StoreCopy) -> None:
         self.is_overridden = False
-        """Set by `livestage start`."""
+        """Set by `livestage start` and `livestage history choose`."""
         self._context = context
         self._peers = peers
         self._copy = copy

@@ -46,6 +46,8 @@ class Witnesses:
         """Of each node's last witness."""
         self._failed_workers: set[str] = set()
         """Those that have failed to write the waiter's witness."""
+        self._writing_workers: set[str] = set()
+        """Those that have begun or queued its write."""
         self._waiter: tuple[Witness, Callable[[], None]] | None = None
         self._wait_start_time = 0.0
         self._is_worker_awaited = False
@@ -62,9 +64,15 @@ class Witnesses:
             self._unverifiable[node] = witness
         return verdict
 
-    def record_failed_write(self, worker: str, position: Position) -> None:
-        if self._waiter is not None and position == self._waiter[0].position:
+    def record_writes(self, worker: str, failed_position: Position, pending_position: Position) -> None:
+        if self._waiter is not None and failed_position == self._waiter[0].position:
             self._failed_workers.add(worker)
+        if self._waiter is not None and pending_position == self._waiter[0].position:
+            self._writing_workers.add(worker)
+
+    def has_reached_all_workers(self) -> bool:
+        """Return whether every worker that this coordinator hears has received the awaited witness."""
+        return self._writing_workers.issuperset(self._list_pending_workers())
 
     def get_unverifiable_reports(self) -> dict[str, Witness]:
         """Review them first: the copy may since have got the key, an operator's choice or a revocation."""
@@ -117,6 +125,7 @@ class Witnesses:
         """Call `callback` when the transaction of `witness`, which a majority has, takes effect."""
         waiter = self._waiter = (witness, callback)
         self._wait_start_time, self._failed_workers = self._context.get_time(), set()
+        self._writing_workers = set()
         self._is_worker_awaited = self._should_await_worker(witness)
 
         def repeat_witness() -> None:

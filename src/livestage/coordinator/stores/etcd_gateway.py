@@ -1,16 +1,20 @@
 """Requests to etcd's JSON gateway."""
 
 import asyncio
+import contextlib
+import socket
 from typing import TypeVar
 from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
+from aiohttp.abc import AbstractResolver, ResolveResult
 
 from livestage.coordinator.stores.base import StoreUnavailableError
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import StoreConfig
 from livestage.transport.identity import create_client_context
+from livestage.transport.name_cache import NameCache
 
 T = TypeVar("T")
 
@@ -19,11 +23,42 @@ class ResponseHeader(msgspec.Struct):
     revision: str = "0"
 
 
+class _CachingResolver(AbstractResolver):
+    """With a silent name server, every lookup takes longer than a request's timeout."""
+
+    def __init__(self, endpoints: list[str]) -> None:
+        self._name_cache = NameCache(socket.AI_ADDRCONFIG)
+        for url in map(urlsplit, endpoints):
+            with contextlib.suppress(ValueError):  # A request reports an invalid port.
+                self._name_cache.prefetch_address(f"[{url.hostname}]:{url.port or 443}")
+
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_UNSPEC
+    ) -> list[ResolveResult]:
+        flags = socket.AI_NUMERICHOST | socket.AI_NUMERICSERV
+        results = []
+        for target_family, target in await self._name_cache.resolve_address(f"[{host}]:{port}"):
+            has_scope = target_family == socket.AF_INET6 and target[3]
+            ip_address = f"{target[0]}%{target[3]}" if has_scope else target[0]
+            results.append(
+                ResolveResult(
+                    hostname=host, host=ip_address, port=port, family=target_family, proto=0, flags=flags
+                )
+            )
+        return results
+
+    async def close(self) -> None:
+        """A running lookup ends by itself."""
+
+
 class EtcdGateway:
     def __init__(self, config: StoreConfig) -> None:
         self.endpoints = validate_endpoints(config)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=create_client_context(config.tls) if config.tls else True),
+            connector=aiohttp.TCPConnector(
+                ssl=create_client_context(config.tls) if config.tls else True,
+                resolver=_CachingResolver(self.endpoints),
+            ),
             timeout=aiohttp.ClientTimeout(total=None),
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept-Encoding", "User-Agent"),

@@ -1,0 +1,76 @@
+# Progress clocks
+
+## Problem
+
+Several outages had one shape: a role showed signs of life, made no progress, and no timer escalated any further.
+
+| Role | Sign of life | What never happened |
+|---|---|---|
+| A leader that lost its large packets | Small heartbeats and polls | A takeover |
+| An overloaded leader | None for 1 s, again and again | A longer timeout. 240 workers and a quarter of a core caused 33 elections, and no commit for 50 s |
+| An executor that hung twice on every holder | The worker's heartbeats | A third attempt |
+| A worker whose build failed once | Its heartbeats | A second attempt |
+| A leader whose only worker had a hung disk | Its lease | An end to the resignations, each of which left the job without a leader |
+
+The rule is now the same for each: only the role's own progress resets its timeout, each expiry doubles it, and no state is final.
+`protocol/progress_clock.py` has that for the leader and for refusals. The watchdog counts ticks of one call, and the election measures another process, so those two have their own few lines.
+
+## A leader
+
+`Handover` and `Node` had five timers for three obstacles: no witness, an unreachable API, and too few workers. Two of them allowed one resignation in 30 s. One clock now times
+whichever obstacle lasts. Its timeout doubles with each resignation, until the coordinator has led for 10 s without an obstacle.
+
+A wait for a witness is no obstacle if every worker reports that it is writing that witness, since a successor would wait for the same disks.
+
+## Elections
+
+| Option | Verdict |
+|---|---|
+| A longer fixed timeout | Slows every real failover. Not built |
+| Longer timeouts for peers and for the lease's claim | The revocation lease relies on both. Not built |
+| Renew the lease on another thread | Keeps a leader whose event loop has hung. Not built |
+| Scale only the takeover timeout, and count the leader's writes as activity (chosen) | Changes no bound but that of the failover |
+
+The factor doubles, up to 8, when a leader is replaced without resigning, or is heard after more than three quarters of the timeout. It halves after 25 s in which half of it would
+have sufficed. The leader's own timeouts for resigning have the same factor.
+
+A slow leader often cannot claim its lease: by the time that it reads its peers' heartbeats, they say that they no longer hear it. Its copy's position still advances, and a leader without a majority can advance it only once.
+
+ELECTION_RESULTS
+
+**Cost.** A second crash of a leader within 25 s of the first is noticed after 2 s instead of 1 s.
+
+## Large packets
+
+Counting timeouts of uploads would also replace a leader with a slow link. So the liveness checks fill a packet instead: coordinators' heartbeats, and a client's request for the leader and its response,
+have 1,500 bytes of padding. The existing rules for a cut link then apply. That costs 30 kB/s for each of three coordinators, and a little for each transaction.
+
+etcd's messages cannot be padded, and its leader cannot be moved ([the bug](bugs/etcd-leader-loses-large-packets.md)). But the kernel can find the path's MTU without ICMP, so etcd's unit sets `tcp_mtu_probing`.
+One run each, in network namespaces, until a write of 3 kB and a commit after the host of etcd's leader began to lose packets:
+
+| Packets lost above | Without the setting | With it |
+|---|---|---|
+| 1,400 bytes | Over 30 s | 3.5 s |
+| 1,000 bytes | Not run | 7.9 s |
+
+**Wrong guess.** My first fault only lowered the MTU of the router's port, and the run without the setting passed in 5 s. The router had sent ICMP errors to the other hosts, whose new connections then announced a smaller segment size.
+
+## An executor
+
+No schedule keeps P4 for repeated hangs ([the argument](bugs/repeated-hangs-look-like-a-slow-batch.md)), but every finite series of them can end. The holder that restarts a call that is slow everywhere now repeats that.
+By arithmetic, with two holders:
+
+| Timeouts | A call of 40 s | A call of 100 s | Two hangs on both holders |
+|---|---|---|---|
+| 10 s, once | 50 s | 110 s | Never |
+| 10, 20, 40 s | 70 s | 170 s | 50 s |
+| 10, 60, 120 s (chosen) | 50 s | 170 s | 130 s |
+
+A large batch is likelier than two hangs of one call, so the second timeout is long. With a third holder, the commit does not wait for the one that restarts.
+
+## A refusal
+
+A worker repeats its check of the revision after any refusal, from 0.5 s up to 60 s. If that passes, the leader assigns a stage again, and a build that fails again refuses again. The delay returns to 0.5 s only once the worker is a holder
+with a state. A passed check cannot count as progress, or a lasting build error would repeat twice a second.
+
+The check of a fingerprint is that of the running template, so an installation that differs from the job's still needs a restart or an update.

@@ -1,0 +1,31 @@
+"""The clock by which a role notices that it makes no progress. See journal/progress-clocks.md."""
+
+from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
+
+
+class ProgressClock:
+    """Times one obstacle after another. Each expiry doubles the timeout, until the role makes progress.
+
+    The owner passes monotonic times, and reports only its own progress: no heartbeat or generation is any.
+    """
+
+    def __init__(self) -> None:
+        self._start_time: float | None = None
+        self._expiry_count = 0
+
+    def record_progress(self) -> None:
+        self._expiry_count = 0
+
+    def stop(self) -> None:
+        """The obstacle has ended, or an attempt to end it has started."""
+        self._start_time = None
+
+    def check_expiry(self, now: float, initial_timeout_s: float) -> bool:
+        """Call it while an obstacle lasts. Return true, and stop, once that has lasted for the timeout."""
+        if self._start_time is None:
+            self._start_time = now
+        timeout_s = compute_backoff(initial_timeout_s, self._expiry_count, TIMEOUTS.absence_s)
+        if now - self._start_time < timeout_s:
+            return False
+        self._start_time, self._expiry_count = None, self._expiry_count + 1
+        return True
