@@ -19,22 +19,21 @@ def test_degraded_fleet_keeps_every_promise(profile: str, seed: int) -> None:
     assert run_seed(seed, profile=profile).violation is None
 
 
-@pytest.mark.parametrize("pause_s", [3.0])
-def test_elections_back_off_if_each_leader_becomes_slow(pause_s: float) -> None:
+def test_elections_back_off_if_each_leader_becomes_slow() -> None:
     """Leading is what overloads a coordinator, so a successor is no faster."""
     with create_simulation(settings=Settings(step_period_s=2.0)) as simulation:
         cluster, scheduler, history = simulation.cluster, simulation.scheduler, simulation.history
         simulation.warm_up()
         term, head = history.term, history.head
-        for _ in range(round(60 / pause_s)):
+        for _ in range(30):
             process = cluster.get_node(history.leader).process
             process.pause()
-            scheduler.run_for(pause_s)
+            scheduler.run_for(1.5)
             process.resume()
             scheduler.run_for(0.3)
         assert history.term - term <= MAX_ELECTION_COUNT
-        assert history.head - head >= 10
-        scheduler.run_for(4 * TIMEOUTS.restart_s)
+        assert history.head - head >= 0.9 * 30 * 1.8 / simulation.settings.step_period_s
+        scheduler.run_for(3 * TIMEOUTS.restart_s)
         term = history.term
         cluster.kill_node(cluster.get_leader())
         assert scheduler.run_until(lambda: history.term > term, 1.5), "the takeover timeout stays long"

@@ -73,6 +73,8 @@ class Election:
         """Set while this coordinator leads."""
         self._lease_count = 0
         self._leader_position = Position()
+        self._was_leader_active = False
+        """Whether this process has seen another coordinator lead in `term`."""
         self._is_vacant = False
         self._heartbeat_time = self._confirmation_time = self._renewal_time = -STORE_TIMEOUT_S
         self._activity_time = context.get_time()
@@ -164,10 +166,10 @@ class Election:
 
     def observe_term(self, term: int) -> None:
         if term > self.term:
-            if not (self._is_vacant or self.released_term == self.term):
+            if self._leadership is not None or (self._was_leader_active and not self._is_vacant):
                 self.backoff.record_gap(self._context.get_time(), timeout_fraction=1.0)
             self.step_down()
-            self.term, self._lease_count = term, 0
+            self.term, self._lease_count, self._was_leader_active = term, 0, False
             self.leader, self._is_vacant = None, False
             self._activity_time = self._context.get_time()
             self._timeout_s = self._context.environment.random.uniform(*TAKEOVER_TIMEOUT_S)
@@ -188,8 +190,9 @@ class Election:
 
     def _record_activity(self) -> None:
         now_time = self._context.get_time()
-        self.backoff.record_gap(now_time, (now_time - self._activity_time) / self._get_takeover_timeout())
-        self._activity_time = now_time
+        if self._was_leader_active:
+            self.backoff.record_gap(now_time, (now_time - self._activity_time) / self._get_takeover_timeout())
+        self._activity_time, self._was_leader_active = now_time, True
 
     def _renew_lease(self, leadership: Leadership) -> None:
         sent_time = self._context.environment.get_time()
@@ -274,8 +277,7 @@ class Election:
         lease_count = decode_value(election_values, schema.LEASE_KEY, int, 0)
         is_own_term = stored.term == self.term and stored.leader == self._context.name
         if stored.term == self.term and lease_count > self._lease_count:
-            self._lease_count = lease_count
-            self._record_activity()
+            self._lease_count, self._activity_time = lease_count, self._context.get_time()
             self.leader = None if is_own_term else stored.leader
         is_restarted_leader = is_own_term and stored.incarnation != self._context.incarnation
         is_vacant = self._is_vacant or self.term == 0 or is_restarted_leader
