@@ -36,7 +36,17 @@ have sufficed. The leader's own timeouts for resigning have the same factor.
 
 A slow leader often cannot claim its lease: by the time that it reads its peers' heartbeats, they say that they no longer hear it. Its copy's position still advances, and a leader without a majority can advance it only once.
 
-ELECTION_RESULTS
+In the simulator, whoever leads runs for 0.3 s between pauses. One run of 120 s each, with 60 steps due:
+
+| Pause | Before: elections, commits, longest gap | After |
+|---|---|---|
+| 1.5 s | 100, 36, 19 s | 1, 60, 3.5 s |
+| 3 s | The same, since each pause ends with a takeover | 2, 19, 26 s |
+| 5 s | The same | 3, 24, 18 s |
+
+So a leader that runs a tenth of the time commits less than a series of new ones did here. That model charges nothing for the start of a term.
+
+**What failed.** At first every higher term doubled the factor, also a job's first and that of another history. `history choose` then timed out before the takeover.
 
 **Cost.** A second crash of a leader within 25 s of the first is noticed after 2 s instead of 1 s.
 
