@@ -29,6 +29,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Large batches and the refill of a log](large-batches.md)
 - [Coordinators that forget](store-copies.md)
 - [One history](one-history.md)
+- [Batches have an origin](batch-origin.md)
 - [Changing computed bits without losing a job](compute-version.md)
 - [Commands take effect once and in order](command-order.md)
 - [Changing the coordinators](coordinator-changes.md)
@@ -42,6 +43,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Streams that fill a link for over a second](saturated-links.md)
 - [Two faults, and one copy's time](overlapping-faults.md)
 - [Slow calls and hung loads](slow-calls.md)
+- [Progress clocks](progress-clocks.md)
 - [Placement and membership changes](placement.md)
 - [How many holders a stage has](holder-count.md)
 - [Stages that did not regain their holders](redundancy.md)
@@ -107,6 +109,9 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Streaming a large file, and `copytruncate`](feed-speed.md)
 - [Files that were misread](csv-misreads.md)
 - [One role for each column](column-roles.md)
+- [A series is a set of observations](series-store.md)
+- [A stored schema for CSV input](feed-schema.md)
+- [The feed's position and the identity of files](feed-identity.md)
 - [The forecaster and its sized variants](forecaster.md)
 
 ## Operations
@@ -121,6 +126,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 
 - [Deterministic simulation](simulation.md)
 - [A 1,000-server testbed on one host](testbed.md)
+- [A false P1 violation at the end of a run](final-disks.md)
 - [Fault tests on real processes](faults.md)
 - [The fault matrix with shards](sharded-fault-matrix.md)
 - [Audit of the promises](promise-audit.md)
@@ -339,7 +345,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A spare that was down during `history choose` stopped the job](bugs/spare-returns-after-history-choice.md)
 - [A spike just after an update hid later spikes](bugs/early-spike-hides-later-spikes.md)
 - [A split that trains differently was accepted](bugs/split-differs-from-unsplit-model.md)
-- [A stage on one host commits while it is copied to a second (open)](bugs/one-host-stage-commits-during-copy.md)
+- [A stage on one host commits while it is copied to a second](bugs/one-host-stage-commits-during-copy.md)
 - [A stage that started frozen never trained](bugs/frozen-stage-never-trains.md)
 - [A stage with two saturated holders did not regain its further holders](bugs/saturated-holders-starve-learners.md)
 - [A stage without holders was degraded](bugs/stage-without-holders-degraded.md)
@@ -598,7 +604,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Three resets stopped the feed](bugs/feed-repeated-counter-reset-is-fed.md)
 - [TorchScript's bits depended on the age of the process](bugs/torchscript-bits-depend-on-process-age.md)
 - [Two cut-off coordinators passed the term to each other](bugs/election-skips-connected-coordinator.md)
-- [Two etcd members that are created beside an old one exit (open)](bugs/etcd-members-created-beside-old-one.md)
+- [Two etcd members that are created beside an old one exit](bugs/etcd-members-created-beside-old-one.md)
 - [Two outages hid a dead feed](bugs/two-outages-hide-dead-feed.md)
 - [Two parameters' gradients shared memory](bugs/parameter-gradients-share-memory.md)
 - [Two rotations with `extension` hung the feed](bugs/feed-extension-hang.md)
@@ -725,7 +731,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`submit_batch` raised `ValueError` for an array](bugs/array-payload-raises-value-error.md)
 - [A learner's write error outlasted its cause](bugs/stale-copy-write-error.md)
 - [`drain --cancel` ended a quarantine](bugs/cancelled-drain-ended-quarantine.md)
-- [Commits stop if etcd's leader loses only its large packets (open)](bugs/etcd-leader-loses-large-packets.md)
+- [Commits stop if etcd's leader loses only its large packets](bugs/etcd-leader-loses-large-packets.md)
 - [`log trim` on a failing disk gave a traceback](bugs/trim-on-failing-disk.md)
 - [One faulty follower stopped all automatic snapshots](bugs/follower-stopped-snapshots.md)
 - [`history choose` timed out if a restored log was newer than the store](bugs/log-newer-than-store.md)
@@ -742,7 +748,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A successor of an earlier release's export can reset a reduced rate (open)](bugs/legacy-successor-resets-plateau-rate.md)
 - [`log copy` omitted the base snapshot of an early trim](bugs/log-copy-omits-early-base.md)
 - [An unfrozen stage ignored the reductions of `ReduceLROnPlateau`](bugs/unfrozen-stage-ignores-plateau.md)
-- [A leading coordinator that loses its large packets keeps its term (open)](bugs/leader-loses-large-packets.md)
+- [A leading coordinator that loses its large packets keeps its term](bugs/leader-loses-large-packets.md)
 - [The feed is refused after a restore that loses its batches (open)](bugs/feed-refused-after-restore.md)
 - [An older read log misplaces rows, or is refused (open)](bugs/older-read-log-misplaces-rows.md)
 - [The mirror silently kept an unreadable block](bugs/mirror-keeps-unreadable-block.md)
@@ -750,7 +756,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`renew` disconnected holders that had left the fleet file](bugs/renew-disconnects-unlisted-servers.md)
 - [`renew` missed a leader that had left the fleet file](bugs/renew-misses-unlisted-leader.md)
 - [An unconfirmed `log copy` wrote to the parent of a mount point](bugs/unconfirmed-copy-in-parent-directory.md)
-- [A returning etcd member stops a majority from old images (open)](bugs/etcd-member-returns-after-restore.md)
+- [A returning etcd member stops a majority from old images](bugs/etcd-member-returns-after-restore.md)
 - [A bad sector in a snapshot's header killed a coordinator](bugs/bad-sector-in-snapshot-header.md)
 - [A repeated batch was refused after an update of the batch schema](bugs/repeat-refused-after-schema-update.md)
 - [A trimmed step was reported as invalid input](bugs/trimmed-step-reported-as-invalid.md)
@@ -759,9 +765,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A failed `log trim` excludes rollbacks (open)](bugs/failed-trim-excludes-rollbacks.md)
 - [A repeated `update` did not wait for the new revision's checkpoints](bugs/repeated-update-does-not-wait.md)
 - [`history show` missed a coordinator that the leader does not name](bugs/history-show-follows-leaders-set.md)
-- [A spare's hung disk leaves a halted job without a leader (open)](bugs/hung-spare-blocks-halted-job.md)
+- [A spare's hung disk leaves a halted job without a leader](bugs/hung-spare-blocks-halted-job.md)
 - [`rollback --retrain` filled the queue with large batches](bugs/retraining-fills-pending-bytes.md)
-- [A silent name server delays every new connection (open)](bugs/silent-name-server-stalls-recovery.md)
+- [A silent name server delays every new connection](bugs/silent-name-server-stalls-recovery.md)
 - [A coordinator's batch write error outlasted the full disk](bugs/batch-error-outlasts-full-disk.md)
 - [A checkpoint's write error outlasted the copy that replaced it](bugs/checkpoint-error-outlasts-copy.md)
 - [A restart did not end a drain after the leader's clock was set back (open)](bugs/clock-step-keeps-worker-released.md)
@@ -777,7 +783,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Coordinators ask for running workers of another history, and `history choose` can elect no leader (open)](bugs/start-gate-hides-other-history.md)
 - [`feed --steps` cannot always resume with a producer's certificate (open)](bugs/steps-feed-needs-operator-certificate.md)
 - [A stream ignores its time table (open)](bugs/stream-ignores-time-table.md)
-- [A transient error in the build of a stage made a worker refuse the job until its restart (open)](bugs/transient-build-error-refuses-job.md)
+- [A transient error in the build of a stage made a worker refuse the job until its restart](bugs/transient-build-error-refuses-job.md)
 - [A copy hid the write error of a disk that had no room for a step record](bugs/copy-hides-record-error.md)
 - [A grand total without a time was fed if earlier totals had one](bugs/feed-grand-total-is-fed.md)
 - [`copytruncate` of an unread file with one row stops `feed --follow`](bugs/feed-single-row-copytruncate.md)
