@@ -42,6 +42,9 @@ of an earlier release can both have that name with equal bytes from different pr
 A producer's cursor is in the value of its last batch, and not under its own key. A transaction has up to 24 batches and 48 deletions of archived records, and a third
 operation for each batch could exceed etcd's 128.
 
+The total has no limit of its own. With three coordinators and etcd on three shared cores, one run gave these times for a batch of a tiny model, and for the first batch after
+the leader was killed: 38 ms without cursors; 32 ms and 1.0 s with 256 cursors of 4 KiB; 49 ms and 1.0 s with 1,024; 102 ms and 1.7 s with 4,088, close to the limit of producers.
+
 One invariant keeps it usable: the cursor is that of batch `last_sequence`. "Never adopt a carried-over batch's cursor" was the first plan. With free numbers kept, it
 leaves a producer at the new number and the old position, so it sends every carried row again. Instead, a producer continues with the abandoned history's numbers and cursors
 if its cursor equals that history's at the same number. Otherwise all its batches become `carried-over`, and neither changes.
