@@ -10,6 +10,7 @@ from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.test_training_loop_code import Base
 from tests.known_bugs.test_split_models import BATCHES, create_job
+from tests.known_bugs.triggers import parametrize_trigger
 
 
 class LayerSchedule(Base):

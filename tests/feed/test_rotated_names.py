@@ -5,17 +5,11 @@ import os
 
 import pytest
 
-from livestage.feed import source_reader, sources
-from livestage.feed.sources import SourceChangedError
+from livestage.feed.source import SourceChangedError
 from livestage.protocol.errors import InvalidInputError
-from tests.feed.receivers import HEADER, append_text, format_rows
-from tests.feed.test_file_identity import Trial, compress_file, copy_and_truncate, replace_file
-
-
-@pytest.fixture
-def trial(tmp_path, monkeypatch):
-    monkeypatch.setattr(sources, "SETTLE_TIME_S", 0)
-    return Trial(tmp_path, monkeypatch)
+from tests.feed.csv_files import write_table
+from tests.feed.receivers import HEADER, FakeCluster, ValueModel, append_text, feed_source, format_rows
+from tests.feed.trials import compress_file, copy_and_truncate, replace_file
 
 
 def format_exchanged_rows(start, stop):
@@ -63,12 +57,14 @@ def test_truncated_file_with_an_address_keeps_its_header_without_a_listed_part(t
     assert trial.list_indices() == list(range(30))
 
 
-@pytest.mark.parametrize("name", ["zold/10.0.0.2.csv.1.gz", "10.0.0.2.1.csv.gz"])
-def test_rotated_copy_beside_a_file_with_an_address_is_not_fed(trial, name):
+@pytest.mark.parametrize(
+    ("name", "is_declared"), [("zold/10.0.0.2.csv.1.gz", False), ("10.0.0.2.1.csv.gz", True)]
+)
+def test_rotated_copy_beside_a_file_with_an_address_is_not_fed(trial, name, is_declared):
     path = trial.write_rows("10.0.0.2.csv", 0, 10)
     trial.run_feed()
     (trial.spool / name).write_bytes(gzip.compress(path.read_bytes()))
-    trial.run_feed()
+    trial.run_feed(continued_files=[name] * is_declared)
     assert trial.list_indices() == list(range(10))
 
 
@@ -102,13 +98,14 @@ def test_short_stale_file_of_a_mirror_is_not_fed_after_its_rotated_part_is_delet
     assert trial.list_indices() == list(range(10))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like the equal file of VLAN 2")
-def test_second_part_beside_its_stale_original_is_not_fed(trial):
+def test_second_part_beside_its_stale_original_needs_a_declaration(trial):
     trial.write_rows("eth0.csv", 0, 10)
     trial.run_feed()
     trial.write_rows("eth0.2.csv", 0, 10)
     trial.write_rows("eth0.1.csv", 10, 20)
-    trial.run_feed()
+    with pytest.raises(SourceChangedError, match=r"eth0\.2\.csv is either a copy of eth0\.csv"):
+        trial.run_feed()
+    trial.run_feed(continued_files=["eth0.2.csv"])
     assert trial.list_indices() == list(range(20))
 
 
@@ -138,14 +135,13 @@ def test_followed_directory_may_get_the_next_file_before_the_rotated_one(trial, 
         trial.run_feed()
         actions.pop(0)()
     trial.follow_spool(*actions)
-    assert trial.list_indices() == list(range(20))
+    assert sorted(trial.list_indices()) == list(range(20))
 
 
-def test_replaced_file_stops_a_following_feed_if_no_rotated_copy_appears(trial, monkeypatch):
-    monkeypatch.setattr(source_reader, "INCOMPLETE_COPY_TIMEOUT_S", 1.0)
+def test_replaced_file_stops_a_following_feed_if_no_rotated_copy_appears(trial):
     path = trial.write_rows("a.csv", 0, 10)
     with pytest.raises(SourceChangedError, match=r"--new-file a\.csv"):
-        trial.follow_spool(*[lambda: replace_file(path, HEADER + format_rows(12, 20))] * 10)
+        trial.follow_until_timeout(lambda: replace_file(path, HEADER + format_rows(12, 20)))
     assert trial.list_indices() == list(range(10))
 
 
@@ -154,13 +150,47 @@ def test_file_takes_no_header_from_a_part_that_is_nearer_to_another_writer(trial
     texts = {
         near_name: HEADER + format_rows(0, 10),
         "old/a.csv.1": HEADER + format_rows(10, 20),
+        "other.csv": "value,time\n" + format_exchanged_rows(30, 40),
         far_name: format_exchanged_rows(20, 30),
     }
     for name, text in texts.items():
         (path := trial.spool / name).parent.mkdir(parents=True, exist_ok=True)
         path.write_text(text)
-    with pytest.raises(InvalidInputError, match="Add a header"):
+    with pytest.raises(InvalidInputError, match="Add its header"):
         trial.run_feed()
     path.write_text("value,time\n" + text)
     trial.run_feed()
-    assert sorted(trial.list_indices()) == list(range(30))
+    assert sorted(trial.list_indices()) == list(range(40))
+
+
+@pytest.mark.parametrize("has_headers", [True, False])
+@pytest.mark.parametrize(
+    ("suffixes", "times"),
+    [
+        ([".10", ".2", ".1", ""], [3, 4, 2, 1]),
+        ([".3", ".2", ".1", ""], [4, 3, 2, 1]),
+        ([".3", ".2", ".1", ""], [1, 1, 1, 1]),
+        (["-20240130", "-20240131", "-20240201", ""], [3, 1, 2, 4]),
+        ([".1", ".2", ".3", ""], [1, 2, 3, 4]),
+        (["_1", "_2", "_3", ""], [1, 2, 2, 4]),
+    ],
+    ids=["unordered_copy", "ordered_copy", "equal_times", "dates", "upward_rotation", "upward_with_a_tie"],
+)
+def test_rotated_parts_are_read_oldest_first(tmp_path, suffixes, times, has_headers):
+    for index, (suffix, time_s) in enumerate(zip(suffixes, times, strict=True)):
+        path = tmp_path / f"a.csv{suffix}"
+        path.write_text(HEADER * (has_headers or not index) + format_rows(4 * index, 4 * index + 4))
+        os.utime(path, (time_s, time_s))
+    feed_source(tmp_path, cluster := FakeCluster())
+    assert cluster.list_values() == list(range(1000, 1016))
+
+
+def test_columns_keep_the_order_of_the_first_file_across_restarts(tmp_path, monkeypatch):
+    monkeypatch.setattr(ValueModel, "build_batch", lambda _, frame: {"value": frame.to_numpy("int64")[:, 0]})
+    (spool := tmp_path / "spool").mkdir()
+    cluster = FakeCluster()
+    for index in range(4):
+        rows = [(value, -1)[:: -1 if index else 1] for value in range(6 * index, 6 * index + 6)]
+        write_table(spool / f"{index}.csv", "drops,load" if index else "load,drops", rows)
+        feed_source(spool, cluster, tmp_path / "state")
+    assert cluster.list_values() == list(range(24))

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Callable, Iterator, Mapping
 
-from livestage.feed.batchers import Batcher
+from livestage.feed.batcher import Batcher
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.hash_seed import check_hash_seed
 from livestage.protocol.job import JobConfig, JobManifest
@@ -74,18 +74,22 @@ class ModelTracker:
         self._batcher = batcher
         self._create_batcher = create_batcher
 
+    def describe_model(self) -> str:
+        """Return the job and the revision whose model builds the batches."""
+        return f"{self._manifest.job_id}/{self._manifest.revision or 0}"
+
     def refresh_model(self, timeout_s: float) -> bool:
-        """Return whether the model was replaced. Raises `ModelCodeError` if the code has changed."""
+        """Return whether the job has a new revision. Raises `ModelCodeError` if the code has changed."""
         earlier, current = self._manifest, self._get_manifest(timeout_s)
         if (current.revision or 0) <= (earlier.revision or 0):
             return False
         check_model_code(current, earlier)
         self._manifest, job = current, current.config
-        if is_changed := (job.model, job.options) != (earlier.config.model, earlier.config.options):
+        if (job.model, job.options) != (earlier.config.model, earlier.config.options):
             with _blame_model_code(current):
                 updated = self._create_batcher(job)
             if type(updated) is not type(self._batcher):
                 raise ModelCodeError(f"revision {current.revision} has another kind of model, {job.model!r}")
             self._batcher.copy_model(updated)
             self._batcher.notices.report_once(f"the next batches are those of revision {current.revision}")
-        return is_changed
+        return True

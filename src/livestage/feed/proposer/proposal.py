@@ -1,0 +1,165 @@
+"""Completes a schema from a sample. Each unset key gets the only reading that fits, or is refused."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+
+import pyarrow as pa
+from msgspec import structs
+
+from livestage.feed.csv_reader import numbers
+from livestage.feed.csv_reader.conversion import create_decimal_error
+from livestage.feed.csv_reader.dates import COMPACT_DATE
+from livestage.feed.csv_reader.records import match_cells
+from livestage.feed.notices import Notices
+from livestage.feed.proposer.names import COMMENT_NAME, TIME_NAME
+from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES as MAX_SAMPLE_BYTES
+from livestage.feed.proposer.samples import LayoutSample, Sampler, select_probes
+from livestage.feed.proposer.samples import SampleFile as SampleFile
+from livestage.feed.proposer.summaries import propose_summary_rows, select_required_column
+from livestage.feed.proposer.time_formats import detect_time_ranges, propose_date_formats
+from livestage.feed.schema import (
+    Layout,
+    Notation,
+    Role,
+    SampleTooSmallError,
+    Schema,
+    SchemaError,
+    format_setting,
+)
+from livestage.feed.schema_options import resolve_names
+
+SeriesProposer = Callable[[Schema, Sequence[LayoutSample], Notices], Schema]
+"""Completes the layouts of the samples, gives each of their columns a role, and sets the keys of series."""
+
+
+def propose_schema(
+    files: Iterable[SampleFile],
+    stated: Schema,
+    notices: Notices,
+    propose_series: SeriesProposer | None = None,
+) -> Schema:
+    """Return `stated` with a layout for each header and a role for each column. No set key changes.
+
+    Without `propose_series`, the schema is for a model that takes rows.
+    """
+    sampler = Sampler(stated)
+    sampler.read_files(files)
+    schema, samples = sampler.schema, list(sampler.samples.values())
+    if samples:
+        schema = resolve_names(schema, {name for layout in schema.layouts for name in layout.names})
+    known_headers = {(item.delimiter, item.names) for item in map(stated.resolve_layout, stated.layouts)}
+    for sample in samples:
+        sample.layout = schema.resolve_layout(sample.layout)
+        sample.is_new = (sample.layout.delimiter, sample.layout.names) not in known_headers
+        if propose_series is None:
+            schema = store_layout(_propose_row_layout(sample, schema), sample.layout)
+    if propose_series is not None and samples:
+        schema = propose_series(schema, samples, notices)
+    sampler.check_unread_files(schema)
+    if propose_series is None:
+        names = [name for name, role in schema.columns.items() if role is Role.IGNORE]
+        filled = [n for item in samples for n in item.layout.names if n in names and item.count_kinds(n)]
+        notices.report_names("columns that are not used", filled)
+    return schema
+
+
+def store_layout(schema: Schema, resolved: Layout) -> Schema:
+    """Copy the keys that are not set for all layouts to each layout with the header of `resolved`."""
+    keys = [
+        key for key in Notation.__struct_fields__ if getattr(schema, key) is None and key != "header_line"
+    ]
+    keys += ["time_index", "time_column", "time_formats"] if resolved.time_index else []
+    layouts = tuple(
+        structs.replace(layout, **{key: getattr(resolved, key) for key in keys})
+        if (layout.names, schema.resolve_layout(layout).delimiter) == (resolved.names, resolved.delimiter)
+        else layout
+        for layout in schema.layouts
+    )
+    return structs.replace(schema, layouts=layouts)
+
+
+def _propose_row_layout(sample: LayoutSample, schema: Schema) -> Schema:
+    layout, stated_roles = sample.layout, schema.columns
+    roles = {
+        name: stated_roles.get(name) or (_infer_row_role(sample, name) if title else Role.IGNORE)
+        for name, title in zip(layout.names, layout.header, strict=True)
+    }
+    if (time_names := [n for n, role in roles.items() if role is Role.TIME]) and not layout.time_formats:
+        layout = _propose_row_times(sample, schema, time_names)
+    schema = structs.replace(schema, columns=stated_roles | roles)
+    if sample.is_new:
+        number_names = [name for name, role in roles.items() if role is Role.NUMBER]
+        candidates = [name for name in roles if TIME_NAME.fullmatch(name)] + time_names
+        candidates += [name for name, role in roles.items() if role is Role.TEXT]
+        layout = structs.replace(
+            layout,
+            decimal=layout.decimal or propose_decimal(sample, number_names),
+            required_column=layout.required_column or select_required_column(sample, candidates),
+        )
+        summary_rows = propose_summary_rows(sample, layout.required_column)
+        # A stated column of text has categories.
+        if (
+            summary_rows is None
+            and stated_roles.get(layout.names[0]) is Role.TEXT
+            and len(schema.layouts) == 1
+        ):
+            summary_rows = "keep"
+        layout = structs.replace(layout, summary_rows=layout.summary_rows or summary_rows)
+    sample.layout = layout
+    return schema
+
+
+def _propose_row_times(sample: LayoutSample, schema: Schema, names: Sequence[str]) -> Layout:
+    layout, columns = sample.layout, [cells for name in names for cells in sample.list_columns(name)]
+    located_names = []
+
+    def locate_cell(cell: str) -> str:
+        located_names.append(next(name for name in names if sample.get_cells(name).index(cell).as_py() >= 0))
+        return sample.locate_cell(located_names[-1], cell)
+
+    try:
+        if (has_ranges := layout.has_time_ranges) is None:
+            has_ranges = detect_time_ranges(pa.concat_arrays(columns), locate_cell)
+        formats = propose_date_formats(columns, schema.date_order, locate_cell)
+    except SchemaError as error:
+        # A version such as 2.1.11 has the form of a date.
+        setting = format_setting(f"columns.{located_names[-1]}", Role.TEXT)
+        raise type(error)(error.cause, *error.settings, setting) from None
+    return structs.replace(layout, has_time_ranges=has_ranges, time_formats=formats)
+
+
+def _infer_row_role(sample: LayoutSample, name: str) -> Role:
+    """The reader refuses the cells that differ from most, and names the keys for both readings."""
+    kinds, is_comment = sample.count_kinds(name), COMMENT_NAME.fullmatch(name) is not None
+    probes = sample.list_probes(name) if TIME_NAME.fullmatch(name) else []
+    if sample.has_dates(name) or (probes and all(map(COMPACT_DATE.fullmatch, probes))):
+        return Role.TIME
+    if is_comment:
+        return Role.NUMBER if kinds.keys() == {"number"} else Role.TEXT
+    return (
+        Role.NUMBER
+        if 2 * kinds["number"] >= kinds.total() - kinds["label"] * bool(kinds["number"])
+        else Role.TEXT
+    )
+
+
+def propose_decimal(sample: LayoutSample, names: Sequence[str]) -> str | None:
+    """Return the mark that most deciding cells have, or `None` if there are none or the files differ."""
+    delimiter, votes, ambiguous = sample.layout.delimiter, [Counter[str]() for _ in sample.tables], None
+    for name in names:
+        for counts, cells in zip(votes, sample.list_columns(name), strict=True):
+            if delimiter == ",":
+                is_float = match_cells(cells, r"^-?\d+\.\d+$")
+                counts["."] += int(is_float.sum())
+                cells = cells.filter(~is_float)
+            for cell in select_probes(cells.filter(match_cells(cells, "[.,]"))):
+                quantity = numbers.split_quantity(cell)
+                readings = numbers.list_readings(quantity[0], None, delimiter) if quantity else {}
+                if len(readings) == 1:
+                    counts.update(readings.keys())
+                elif len(set(readings.values())) > 1:
+                    ambiguous = ambiguous or (name, cell)
+    marks = {counts.most_common(1)[0][0] for counts in votes if counts.total()}
+    if ambiguous and not marks:
+        raise create_decimal_error(sample.locate_cell(*ambiguous), SampleTooSmallError)
+    return marks.pop() if len(marks) == 1 else None
