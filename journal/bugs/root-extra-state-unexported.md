@@ -4,4 +4,4 @@
 - **Symptom:** It did not load into the module.
 - **Cause:** Only a stage's own layers were tested for `get_extra_state`.
 - **Fix:** A new job tests the whole module, and is refused as the manual says.
-- **Test:** `tests/known_bugs/test_split_models.py`.
+- **Test:** `tests/compute/test_split_models.py`.

@@ -13,9 +13,9 @@ from torch import nn
 from livestage.compute.check.paging import page_tensors, repeat_values
 from livestage.compute.manifest import build_manifest, build_revised_manifest
 from livestage.protocol.errors import InvalidInputError
+from tests.compute import split_models as models
 from tests.compute.components import WIDTH, Dense
-from tests.known_bugs import split_models as models
-from tests.known_bugs.test_split_models import create_job
+from tests.compute.split_jobs import create_job
 
 
 class NoisyLayer(Dense):

@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from livestage.protocol.errors import InvalidInputError
+from tests.compute import split_models as models
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
-from tests.known_bugs import split_models as models
-from tests.known_bugs.test_split_models import BATCHES, create_job
+from tests.compute.split_jobs import BATCHES, create_job
 
 
 @pytest.mark.parametrize(

@@ -8,9 +8,8 @@ from torch import nn
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
+from tests.compute.split_jobs import BATCHES, create_job
 from tests.compute.test_training_loop_code import Base
-from tests.known_bugs.test_split_models import BATCHES, create_job
-from tests.known_bugs.triggers import parametrize_trigger
 
 
 class LayerSchedule(Base):

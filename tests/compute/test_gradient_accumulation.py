@@ -7,8 +7,8 @@ from torch import nn
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import Dense
-from tests.known_bugs.split_models import Sequence
-from tests.known_bugs.test_split_models import create_job
+from tests.compute.split_jobs import create_job
+from tests.compute.split_models import Sequence
 
 
 class Accumulating(torch.optim.SGD):

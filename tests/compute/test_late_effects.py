@@ -17,8 +17,8 @@ from livestage.compute.model import map_gradient, split_sequential
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import LENGTH, Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
-from tests.known_bugs.split_models import Sequence
-from tests.known_bugs.test_split_models import create_job
+from tests.compute.split_jobs import create_job
+from tests.compute.split_models import Sequence
 
 GLOBAL_GENERATOR = random.Random(0)
 OUTLIER_BATCHES = [create_batch(seed, 12) for seed in range(2)]

@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.protocol.job import LegacyRevision
+from tests.compute import split_models as models
 from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import PlainTraining, update_pipeline
-from tests.known_bugs import split_models as models
-from tests.known_bugs.test_split_models import BATCHES, create_job
+from tests.compute.split_jobs import BATCHES, create_job
 
 
 class Scaled(models.Pair):

@@ -12,8 +12,8 @@ from livestage.compute.manifest import build_manifest
 from livestage.compute.model import ModuleModel
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import Dense
-from tests.known_bugs.split_models import Sequence
-from tests.known_bugs.test_split_models import create_job
+from tests.compute.split_jobs import create_job
+from tests.compute.split_models import Sequence
 
 
 def add_noise(kind, parameters):

@@ -274,7 +274,7 @@ def test_trial_refuses_a_sum_that_the_example_batch_leaves_unchanged(stage):
 
 
 def test_upgraded_job_that_counts_rows_with_shards_halts(tmp_path):
-    job = create_job(Stateful, action="add_row_count", threshold=TRIGGER_VALUE)
+    job = create_job(AuditedStateful, action="add_row_count", threshold=TRIGGER_VALUE)
     pipeline = LocalPipeline(replace(job, compute_version=UNSET, build_version=UNSET))
     pipeline.run_step(create_rising_batch())
     assert (row_count := pipeline.load_weights(tmp_path)["0.total"].item()) > 0

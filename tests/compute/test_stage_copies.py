@@ -15,12 +15,12 @@ from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.records import BatchRecord
 from livestage.protocol.schedule import plan_step
+from tests.compute import split_models as models
 from tests.compute.components import WIDTH, Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.pipeline import LocalPipeline
+from tests.compute.split_jobs import BATCHES, UNEVEN_BATCHES, create_job
 from tests.compute.test_validation import assert_loss_equals_unsplit, run_unsplit, train_and_validate
-from tests.known_bugs import split_models as models
-from tests.known_bugs.test_split_models import BATCHES, UNEVEN_BATCHES, create_job
 
 HISTORY = MASK = None
 MASKS = {}

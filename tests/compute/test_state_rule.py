@@ -21,8 +21,8 @@ from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import WIDTH, Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
-from tests.known_bugs.split_models import Pair, Sequence, WeightedSplit
-from tests.known_bugs.test_split_models import BATCHES, create_job
+from tests.compute.split_jobs import BATCHES, create_job
+from tests.compute.split_models import Pair, Sequence, WeightedSplit
 
 LINE = r"\(test_state_rule\.py:\d+\)"
 GLOBAL_LOG = []

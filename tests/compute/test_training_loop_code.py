@@ -19,8 +19,8 @@ from tests.compute.components import LENGTH, Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import update_pipeline
-from tests.known_bugs.split_models import Sequence
-from tests.known_bugs.test_split_models import BATCHES, UNEVEN_BATCHES, create_job
+from tests.compute.split_jobs import BATCHES, UNEVEN_BATCHES, create_job
+from tests.compute.split_models import Sequence
 
 
 def assert_refused(job, message, batches=BATCHES):

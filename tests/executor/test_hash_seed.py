@@ -26,8 +26,8 @@ from livestage.storage.snapshots import write_snapshot
 from tests.commands import ROOT, run_command
 from tests.compute.components import Dense
 from tests.compute.pipeline import LocalPipeline
-from tests.known_bugs.split_models import Sequence
-from tests.known_bugs.test_split_models import BATCHES, create_job
+from tests.compute.split_jobs import BATCHES, create_job
+from tests.compute.split_models import Sequence
 from tests.replay.logs import create_entry, write_log
 
 

@@ -66,9 +66,6 @@ class ResultTable:
     def contains_tensor(self, tensor: torch.Tensor) -> bool:
         return id(tensor) in self._indices
 
-    def find_index(self, tensor: torch.Tensor) -> int | None:
-        return self._indices.get(id(tensor))
-
     def move_tensor(self, tensor: torch.Tensor, target: torch.Tensor) -> None:
         """Copy `tensor` to `target`, which takes its index."""
         index = self._indices[id(target)] = self._indices.pop(id(tensor))

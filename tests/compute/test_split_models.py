@@ -19,18 +19,10 @@ from livestage.forecasting.windows import build_window_batch, compute_normalizat
 from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
 from tests.compute import composed
+from tests.compute import split_models as models
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
+from tests.compute.split_jobs import BATCHES, UNEVEN_BATCHES, create_job
 from tests.compute.test_validation import assert_loss_equals_unsplit, train_and_validate
-from tests.known_bugs import split_models as models
-
-BATCHES = [create_batch(seed, 12) for seed in range(6)]
-BATCHES[1]["features"][:, 0, 0] = 6
-UNEVEN_BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([12, 7, 20])]
-
-
-def create_job(model=models.Split, microbatch_count=1, shard_count=1, split_point="second", **options):
-    job = replace(composed.create_job(model, 2, microbatch_count, **options), data_parallel_size=shard_count)
-    return replace(job, split_points=(split_point,)) if issubclass(model, ModuleModel) else job
 
 
 @pytest.mark.parametrize(
