@@ -28,6 +28,9 @@ The chosen form had four faults at first, each found by an existing test or by r
 
 A `_foreach_` operator with real and meta tensors would get the meta kernel, so it runs index by index.
 
+The cost is that of the meta operators. For Adam with a hook, 24 stages of 12 small parameters each, and a busy machine, a stage's update took 2 to 5 ms with version 2, and 400 to 540 ms with PyTorch's meta kernels,
+which are Python code. Skipping them for pointwise operators left 94 to 190 ms, or about 0.35 ms for each parameter of another stage. A stock optimizer has none of that cost.
+
 Optimizers that read each parameter's norm into Python, such as some forms of LAMB, are correct when split, but no stage can read another's norm. With `is_update_stage_local`, they get one optimizer for each
 stage, as before. That is also the only way to continue tensors that an older job kept by position.
 
