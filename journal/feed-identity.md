@@ -46,6 +46,8 @@ Such a file is now new. Finding it always needs a hash of every row that was eve
   `4c704af5` had started showed it.
 - A listing misses a file that is renamed during it. The feed took that for a deletion, and later refused the file. It now lists again before it forgets a name.
 - 4,000 files with one equal row took over 200 s, since each was compared with all earlier ones. Indexed by name, 1,000 take 6.9 s and 3,000 take 20.4 s.
+- One of 300 seeds of `tests/feed/test_exactly_once.py` lost two steps of the forecaster. After a lost state file, new rows were read before any series was long enough, and
+  were skipped like a new stream's first rows. Their batches now wait.
 - The conversion of a read log first kept all its observations. Where the old release had misread a zone, each series then had its rows twice, hours apart. It now compares
   the checksum of a file's first time, and drops the observations if that differs.
 

@@ -1,10 +1,14 @@
 """A feed continues after a restore of the job, with an old or lost state file, and in a successor."""
 
+import json
+import math
 import shutil
 import sqlite3
+import struct
 from unittest import mock
 
 import pytest
+import xxhash
 
 from livestage.client.errors import ConflictError
 from livestage.feed import series_stream
@@ -254,3 +258,24 @@ def test_successor_receives_the_rows_that_its_predecessor_did_not_acknowledge(
         assert trial.list_indices() == list(range(20))
         if change == "lost_state":
             shutil.rmtree(tmp_path / "successor")
+
+
+def test_new_rows_that_are_read_before_the_lost_observations_get_their_batches(trial):
+    options = {"job": JOB, "rows_per_batch": 4, "file_id": False}
+    (trial.spool / "b.csv").write_text(HEADER + format_series(0, 40))
+    trial.run_feed(**options)
+    trial.state_path.unlink()
+    (trial.spool / "a.csv").write_text(HEADER + format_series(40, 48))
+    trial.run_feed(**options)
+    assert len(trial.cluster.batches) == 5 + 2
+
+
+def test_cursor_has_the_documented_digests(trial):
+    """Jobs store them, so a later release must compute the same ones."""
+    (trial.spool / "a.csv").write_text("value,site,load\n1000,x,\n1001,y,0.5\n")
+    trial.run_feed(rows_per_batch=2)
+    first = xxhash.xxh3_64_intdigest(struct.pack("<3d", math.nan, 1000, 0) + b"\xffx")
+    second = xxhash.xxh3_64_intdigest(struct.pack("<3d", 0.5, 1001, 0) + b"\xffy", first)
+    total = xxhash.xxh3_64_intdigest(f"{first:016x} 2 {second}".encode())
+    expected = ["rows/1", total, {f"{first:016x}": [2, second, "a.csv"]}]
+    assert json.loads(read_cursor(trial.cluster.batches[0])) == expected

@@ -83,6 +83,8 @@ class WindowBatcher(SeriesBatcher):
         self._counts = RowCounts()
         self._batched_count = 0
         """The rows up to the end of the last batch."""
+        self._has_submitted = False
+        """Then a due batch waits for a trainable series, which a lost state may have yet to read again."""
 
     def copy_model(self, other: Self) -> None:
         self._model_options = other._model_options
@@ -124,6 +126,7 @@ class WindowBatcher(SeriesBatcher):
             self._counts.proven_count, self._counts.proven_time = cursor
             self._counts.advance_time(cursor.latest_time)
         self._batched_count = max(cursor.row_count, self._counts.skipped_count)
+        self._has_submitted = cursor.row_count > 0
 
     def add_submitted_rows(self, rows: Rows, schema: Schema) -> None:
         for _ in self.add_rows(rows, schema):
@@ -168,6 +171,8 @@ class WindowBatcher(SeriesBatcher):
                 int(later_counts.searchsorted(later_counts[start] + due_count - counts.proven_count)),
                 len(bounds) - 1,
             )
+            if stop <= start:  # A batch is due, and waits for a trainable series.
+                stop = min(start + MAX_RETAINED_OBSERVATIONS, len(bounds) - 1)
             part, start = slice(bounds[start], bounds[stop]), stop
             is_new = dataset.add_observations(observations.select(part))
             counts.add_rows(rows.times[np.unique(row_indices[part][is_new])])
@@ -215,6 +220,8 @@ class WindowBatcher(SeriesBatcher):
 
     def _iterate_due_batches(self) -> Iterator[tuple[BatchBuilder, SeriesCursor]]:
         while self.get_waiting_row_count() >= self.rows_per_batch:
+            if self._has_submitted and not self.dataset.trainable_indices:
+                return
             self._batched_count += self.rows_per_batch
             if series_count := len(self.dataset.trainable_indices):
                 builder = partial(self._draw_batch, self._get_series, series_count, self._batched_count)
