@@ -48,6 +48,21 @@ So a leader that runs a tenth of the time commits less than a series of new ones
 
 **What failed.** At first every higher term doubled the factor, also a job's first and that of another history. `history choose` then timed out before the takeover.
 
+### On real processes
+
+240 mock workers and etcd shared one core. Each coordinator shared another with up to four busy processes, on a host with other load. The leader needs 0.22 cores. One run each gives the mean time between commits, with a batch every 2 s:
+
+| | A third of a core | A quarter | A fifth | Elections | Store errors |
+|---|---|---|---|---|---|
+| The backoff | 2.0 s | 4.9 s | No commit in 24 s | 6 | 19 changes |
+| And store timeouts that skip the loop's own delays (chosen) | 2.0 s | 4.2 s | 15.7 s | 2 | None |
+| And only the last of a connection's queued heartbeats is handled | 3.9 s | 4.2 s | No commit in 48 s | 5 | None |
+
+A late event loop had expired its own requests to etcd, and then discarded the endpoint, whose next probe needed even more iterations. The second row also had the
+member prober's timeouts changed, which was undone because `safe-to-stop` relies on their real duration. Skipping heartbeats showed no gain, and was not kept; the runs are too noisy to rank the last two rows.
+
+**Still open.** Below the CPU time that its heartbeats need, a leader's backlog grows without a bound, so no timeout is long enough. That needs cheaper heartbeats.
+
 **Cost.** A second crash of a leader within 25 s of the first is noticed after 2 s instead of 1 s.
 
 ## Large packets

@@ -17,6 +17,7 @@ from msgspec import Struct
 from livestage.coordinator.stores.base import AsyncioStore, StoreUnavailableError
 from livestage.coordinator.stores.etcd_comparison import MemberComparison
 from livestage.coordinator.stores.etcd_gateway import EtcdGateway, ResponseHeader
+from livestage.coordinator.stores.loop_timeout import limit_wait
 from livestage.protocol.metadata import Transaction, TransactionResult
 from livestage.protocol.nodes import StoreConfig
 
@@ -128,7 +129,7 @@ class EtcdStore(AsyncioStore):
 
     async def _select_endpoint(self, timeout_s: float) -> str:
         try:
-            async with asyncio.timeout(timeout_s), self._probe_lock:
+            async with limit_wait(timeout_s), self._probe_lock:
                 self._endpoint = self._endpoint or await self._probe_endpoints()
                 return self._endpoint
         except TimeoutError:

@@ -1,6 +1,5 @@
 """Requests to etcd's JSON gateway."""
 
-import asyncio
 import contextlib
 import socket
 from typing import TypeVar
@@ -11,6 +10,7 @@ import msgspec
 from aiohttp.abc import AbstractResolver, ResolveResult
 
 from livestage.coordinator.stores.base import StoreUnavailableError
+from livestage.coordinator.stores.loop_timeout import limit_wait
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import StoreConfig
 from livestage.transport.identity import create_client_context
@@ -88,7 +88,7 @@ class EtcdGateway:
         url = f"{endpoint}/{path}"
         try:
             async with (
-                asyncio.timeout(timeout_s),
+                limit_wait(timeout_s),
                 self._session.request(method, url, data=data, allow_redirects=False) as response,
             ):
                 body = await response.read()
