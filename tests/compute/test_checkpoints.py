@@ -9,7 +9,7 @@ from livestage.cli.main import main
 from livestage.compute.manifest import build_manifest, build_revised_manifest, create_initial_image
 from livestage.compute.pretrained import export_pretrained
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import JobConfig
+from livestage.protocol.job import COMPUTE_VERSION, JobConfig
 from livestage.replay import replay_log
 from livestage.storage.snapshots import SnapshotReader
 from livestage.testbed.cluster import LocalCluster
@@ -31,6 +31,7 @@ def save_checkpoint(directory, architecture, task="CausalLM", dtype=torch.float3
     module = getattr(transformers, f"AutoModelFor{task}").from_config(config, dtype=dtype)
     module.save_pretrained(directory, **save_options)
     return module.float(), JobConfig(
+        compute_version=COMPUTE_VERSION,
         name="test",
         model="tests.compute.checkpoint_models:CheckpointModel",
         stage_count=2,

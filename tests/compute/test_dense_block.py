@@ -21,7 +21,9 @@ def create_pipeline(options):
     """The middle stage runs without autograd."""
     job = create_forecaster_job(3, 2, 0, microbatch_count=2, **OPTIONS | options)
     job = replace(job, matmul_precision="int8", compute_version=COMPUTE_VERSION)
-    return LocalPipeline(job), map(load, iterate_batches(job, None, 0))
+    return LocalPipeline(replace(job, compute_version=COMPUTE_VERSION)), map(
+        load, iterate_batches(job, None, 0)
+    )
 
 
 def compute_gradients(options):

@@ -8,7 +8,7 @@ from torch import nn
 from livestage.compute.model import PipelineModel
 from livestage.compute.state.images import ImageBuffer, ImagePool
 from livestage.compute.state.stage_state import StageState
-from livestage.protocol.job import JobConfig
+from livestage.protocol.job import COMPUTE_VERSION, JobConfig
 from livestage.storage import shared_memory
 from livestage.storage.state_layout import StateLayout
 from tests.compute.models import OPTIMIZERS
@@ -23,12 +23,20 @@ class RecordingLinear(nn.Linear):
     def __init__(self, has_array):
         super().__init__(WIDTH, WIDTH)
         self.has_array = has_array
-        self.history = ""
+        self.register_buffer("history", None)
 
     def forward(self, features):
-        length = 999 * len(features) + len(self.history) % 7
-        self.history = torch.ones(length, dtype=torch.uint8) if self.has_array else "x" * length
+        if self.has_array:
+            self.history = torch.ones(999 * len(features), dtype=torch.uint8)
         return super().forward(features)
+
+
+class RecordingSchedule:
+    """Its text is in the image's trailer."""
+
+    def __call__(self, position):
+        self.history = "x" * 999 * ROW_COUNTS[position - 1]
+        return 1.0
 
 
 class VariableStateModel(PipelineModel):
@@ -53,10 +61,15 @@ class VariableStateModel(PipelineModel):
     def create_optimizer(self, module):
         return OPTIMIZERS[self.optimizer](module.parameters())
 
+    def create_scheduler(self, optimizer):
+        return None if self.has_array else torch.optim.lr_scheduler.LambdaLR(optimizer, RecordingSchedule())
+
 
 def create_variable_job(optimizer, has_array, **fields):
     model, options = f"{__name__}:VariableStateModel", {"optimizer": optimizer, "has_array": has_array}
-    return JobConfig(name="pool", model=model, stage_count=1, options=options, **fields)
+    return JobConfig(
+        name="pool", model=model, stage_count=1, compute_version=COMPUTE_VERSION, options=options, **fields
+    )
 
 
 def create_batch(row_count):

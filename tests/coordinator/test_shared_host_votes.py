@@ -114,5 +114,13 @@ def test_failures_on_one_server_do_not_blame_the_batch(monkeypatch, servers, is_
     )
     context = Mock(job=Mock(data_parallel_size=2), get_time=float)
     fleet = Mock(stages=[StageWorkers(holders)])
-    health = Health(context, Mock(head=1, tail=1), Mock(), fleet, Mock(), Mock(rerun_count=0))
+    health = Health(
+        context,
+        Mock(head=1, tail=1),
+        Mock(),
+        fleet,
+        Mock(),
+        Mock(rerun_count=0),
+        Mock(get_error=lambda: None),
+    )
     assert (health.find_halt() is not None) == is_halted
