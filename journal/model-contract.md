@@ -69,8 +69,8 @@ A loss that draws random numbers is not verified, because the two calls draw dif
 
 ## Measured
 
-Of 39 small `transformers` configurations in three stages, 38 give the weights of `4c704af5` bit for bit after three steps, with the same split and microbatch count.
-35 of them keep four microbatches. Informer, Autoformer and TimeSeriesTransformer get one. Both versions refuse the 39th, a Llama whose dynamic RoPE grows on the example batch.
+Of 40 small `transformers` configurations in three stages, 39 give the weights of `4c704af5` bit for bit after three steps, with the same split and microbatch count.
+36 of them keep four microbatches. Informer, Autoformer and TimeSeriesTransformer get one. Both versions refuse the last, a Llama whose dynamic RoPE grows on the example batch.
 
 CPU time of one run on a shared core, for the three-stage test models of width 6, whose operators cost almost nothing:
 
