@@ -73,12 +73,14 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 
 - [A step that equals the unsplit model's](exact-steps.md)
 - [One acceptance test](acceptance-test.md)
+- [A contract for model code](model-contract.md)
 - [Clocks, flags and global caches in a step](process-state.md)
 - [User code in an executor process](executor-process.md)
 - [Splitting an unmodified module](unmodified-modules.md)
 - [Tied parameters, and a snapshot in another split](tied-parameters.md)
 - [Accepting published models](published-models.md)
 - [Job revisions](revisions.md)
+- [The update and schedule rules, and the upgrade to them](contract-upgrade.md)
 - [Validation on the fleet](validation.md)
 
 ## Numerics and step speed
@@ -172,7 +174,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A batch of the old schema ran with the new one](bugs/old-schema-batch-accepted.md)
 - [A buffer that was `None` was neither checked nor exported](bugs/assigned-buffer-unchecked-and-unexported.md)
 - [An export reported 100% before its download had started](bugs/export-reports-completion-early.md)
-- [A cache keeps its values when an update changes its option (open)](bugs/update-keeps-stale-cache.md)
+- [A cache keeps its values when an update changes its option](bugs/update-keeps-stale-cache.md)
 - [Under `cluster up`, a successor of a 0.1 job neither replayed nor restarted](bugs/successor-of-0.1-job-cannot-restart.md)
 - [A cancelled rollback of an idle job left an empty step](bugs/cancelled-rollback-leaves-empty-step.md)
 - [A cancelled rollback turned off `spike_factor`](bugs/cancelled-rollback-disables-spike-limit.md)
@@ -355,7 +357,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A stray quote joined rows](bugs/feed-stray-quote.md)
 - [A subtotal beside an unusual date column was fed as data](bugs/feed-subtotal-fed-as-data.md)
 - [A successor kept its predecessor's `lr_scale`](bugs/successor-keeps-old-group-settings.md)
-- [A successor of an earlier release's export keeps the buffers of old options (open)](bugs/successor-of-legacy-export-keeps-buffers.md)
+- [A successor of an earlier release's export keeps the buffers of old options](bugs/successor-of-legacy-export-keeps-buffers.md)
 - [A successor refused the repeat of a predecessor's batch](bugs/repeat-of-predecessor-batch-refused.md)
 - [A successor trained on a skipped spike](bugs/resubmit-trains-on-skipped-spike.md)
 - [A successor trained on queued batches that a rollback had skipped](bugs/resubmit-trains-on-batches-that-rollback-skipped.md)
@@ -455,7 +457,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Holders deleted the step records that a copy needed](bugs/disk-limit-deletes-records-of-copy.md)
 - [Holders renewed a cut-off coordinator's lease](bugs/holders-renewed-revocation-lease.md)
 - [Holders with slow disks could never roll back](bugs/slow-disk-prevents-rollback.md)
-- [Inputs that the feed cannot tell from ordinary ones (open)](bugs/feed-indistinguishable-inputs.md)
+- [Inputs that the feed cannot tell from ordinary ones](bugs/feed-indistinguishable-inputs.md)
 - [A mirror's short stale file was fed again](bugs/feed-stale-mirror-file.md)
 - [Files named by a date and a device number were averaged](bugs/feed-device-number-after-date.md)
 - [A mirrored rotation stopped the feed](bugs/feed-mirrored-rotation-stopped.md)
@@ -503,21 +505,21 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Freezing part of a stage deleted its Adam moments](bugs/freezing-deletes-adam-moments.md)
 - [A frozen stage's optimizer counted no steps (partly open)](bugs/frozen-optimizer-never-steps.md)
 - [A successor took its rates from a frozen stage's empty optimizer](bugs/successor-continues-empty-optimizer.md)
-- [An update unfreezes a stage with the built rates of its groups (open)](bugs/unfrozen-groups-miss-decay.md)
+- [An update unfreezes a stage with the built rates of its groups](bugs/unfrozen-groups-miss-decay.md)
 - [A scheduler halted the job in a frozen stage (partly open)](bugs/scheduler-fails-in-frozen-stage.md)
 - [A frozen stage's empty optimizer blocked a successor (partly open)](bugs/empty-optimizer-blocks-successor.md)
 - [Unfreezing was refused if the optimizer's class depends on the parameters (partly open)](bugs/empty-optimizer-has-other-class.md)
 - [A new split dropped a frozen stage's moments in a wrapped optimizer](bugs/new-split-drops-wrapped-moments.md)
 - [A stage whose empty optimizer had another class was unfrozen with the built rate](bugs/other-class-misses-decay.md)
-- [An unfrozen stage has wrong rates under a plateau's `min_lr` (open)](bugs/unfrozen-groups-miss-minimum-rate.md)
-- [A scheduler that fails in a frozen stage never unfreezes it (open)](bugs/failed-scheduler-never-unfreezes.md)
+- [An unfrozen stage has wrong rates under a plateau's `min_lr`](bugs/unfrozen-groups-miss-minimum-rate.md)
+- [A scheduler that fails in a frozen stage never unfreezes it](bugs/failed-scheduler-never-unfreezes.md)
 - [A new `defaultdict` in a later step halted the job (partly open)](bugs/new-defaultdict-halts-job.md)
 - [`group.update` in the loss set the rate of the last stage only](bugs/group-update-escapes-rate-guard.md)
 - [`forecast` failed for one series if the model used `squeeze()`](bugs/forecast-of-one-row-fails.md)
 - [Gradient accumulation through `zero_grad` dropped batches](bugs/optimizer-zero-grad-ignored.md)
 - [A random draw in the optimizer hid its global clip](bugs/random-update-hides-global-clip.md)
-- [Some logs of 381b7df with Adam do not replay (open)](bugs/adam-layout-change-breaks-replay.md)
-- [A hook that only records large gradients is refused with shards (open)](bugs/gradient-spike-log-refused.md)
+- [Some logs of 381b7df with Adam do not replay](bugs/adam-layout-change-breaks-replay.md)
+- [A hook that only records large gradients is refused with shards](bugs/gradient-spike-log-refused.md)
 - [A loss that set only the head's rate halted the job](bugs/head-rate-from-loss-halts.md)
 - [The native Adam hid its state from hooks and the loss](bugs/adam-hides-state-from-passes.md)
 - [A counter in an `argparse.Namespace` was not restored](bugs/namespace-counter-not-restored.md)
@@ -536,14 +538,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One retried poll made `forecast` start a slot early](bugs/retried-poll-repeats-last-slot.md)
 - [`forecast` dropped a step count beside a carried state](bugs/forecast-drops-count-beside-rows.md)
 - [A small term of the loss covered only the last stage](bugs/small-loss-term-covers-last-stage.md)
-- [`check` refuses a deliberate penalty on the whole last stage (open)](bugs/last-stage-penalty-is-refused.md)
+- [`check` refuses a deliberate penalty on the whole last stage](bugs/last-stage-penalty-is-refused.md)
 - [No validation worked for a module from `from_pretrained`](bugs/from-pretrained-validation-fails.md)
 - [A new head of `from_pretrained` without kernels was refused](bugs/from-pretrained-new-head-refused.md)
-- [Periodic global pruning uses each stage's own threshold (open)](bugs/late-global-pruning-accepted.md)
+- [Periodic global pruning uses each stage's own threshold](bugs/late-global-pruning-accepted.md)
 - [A later stage read an array without a layer's writes](bugs/array-write-misses-later-stage.md)
-- [A later stage reads a tensor from `torch.from_numpy` without a layer's writes (open)](bugs/tensor-write-misses-later-stage.md)
+- [A later stage reads a tensor from `torch.from_numpy` without a layer's writes](bugs/tensor-write-misses-later-stage.md)
 - [An exception that `forward` caught halted the job](bugs/caught-exception-halts-job.md)
-- [A later stage skips the handler of an exception that it cannot rebuild (open)](bugs/local-exception-skips-handler.md)
+- [A later stage skips the handler of an exception that it cannot rebuild](bugs/local-exception-skips-handler.md)
 - [A later stage missed a write to an array that it had reset](bugs/reset-array-misses-write.md)
 - [A duration in an array argument is refused (open)](bugs/duration-in-array-argument-refused.md)
 - [A NumPy scalar of a caught exception halted the job](bugs/exception-scalar-halts-job.md)
@@ -710,22 +712,22 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An id column whose first cells are empty was ignored](bugs/empty-first-ids-merge-series.md)
 - [`predict_values` was wrong for unsigned integers](bugs/forecast-of-unsigned-history.md)
 - [`validate_model` raised `TypeError` for a batch that is a list](bugs/validation-batch-raises-type-error.md)
-- [A late schedule selects groups by position (open)](bugs/late-schedule-by-position.md)
-- [An example batch without masked values hides two warnings (open)](bugs/unmasked-example-hides-microbatch-effect.md)
-- [A loop over the groups of the head's optimizer halts the job (open)](bugs/head-optimizer-loop-halts.md)
-- [A failed poll of 2^32 - 1 becomes a spike (open)](bugs/failed-poll-of-32-bits.md)
-- [A column of zones whose first cells are empty is ignored (open)](bugs/empty-first-zones-are-ignored.md)
-- [The checksums of an attribute become values (open)](bugs/attribute-checksums-become-values.md)
+- [A late schedule selects groups by position](bugs/late-schedule-by-position.md)
+- [An example batch without masked values hides two warnings](bugs/unmasked-example-hides-microbatch-effect.md)
+- [A loop over the groups of the head's optimizer halts the job](bugs/head-optimizer-loop-halts.md)
+- [A failed poll of 2^32 - 1 becomes a spike](bugs/failed-poll-of-32-bits.md)
+- [A column of zones whose first cells are empty is ignored](bugs/empty-first-zones-are-ignored.md)
+- [The checksums of an attribute become values](bugs/attribute-checksums-become-values.md)
 - [A row of distinct units replaces the header (partly open)](bugs/units-row-replaces-header.md)
-- [An upgraded feed stops at a growing file with a header above each row (open)](bugs/upgrade-with-header-above-each-row.md)
+- [An upgraded feed stops at a growing file with a header above each row](bugs/upgrade-with-header-above-each-row.md)
 - [A header without three complete rows is not found (partly open)](bugs/header-without-complete-rows.md)
 - [A repeated header hid the rows above it](bugs/repeated-header-hides-rows.md)
 - [Seconds with an interval of 61 s were read as months](bugs/seconds-read-as-months.md)
 - [A word in a file's first rows made `cpu` an id](bugs/word-makes-value-column-an-id.md)
 - [Device numbers that look like dates were averaged](bugs/device-number-read-as-timestamp.md)
 - [`local_date,time_utc,sunrise` took its clock time from `sunrise`](bugs/sunrise-precedes-clock-column.md)
-- [A feed of an unreleased build stops at an upgrade (open)](bugs/version-5-log-has-other-time-rules.md)
-- [A successor from weights without metadata accepts the old feed (open)](bugs/resized-successor-accepts-old-feed.md)
+- [A feed of an unreleased build stops at an upgrade](bugs/version-5-log-has-other-time-rules.md)
+- [A successor from weights without metadata accepts the old feed](bugs/resized-successor-accepts-old-feed.md)
 - [Monthly forecasts kept the last day of February](bugs/forecast-day-of-month.md)
 - [`forecast` wrote past times after rows without a value](bugs/forecast-ignores-trailing-gap.md)
 - [`submit_batch` raised `ValueError` for an array](bugs/array-payload-raises-value-error.md)
@@ -745,12 +747,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An unreadable block at the end of a segment was never repaired](bugs/bad-block-at-segment-end.md)
 - [`log resubmit` could not pass a batch that the successor's schema rejects](bugs/resubmit-stops-at-other-schema.md)
 - [`log copy` failed on a mount point](bugs/log-copy-into-mount-point.md)
-- [A successor of an earlier release's export can reset a reduced rate (open)](bugs/legacy-successor-resets-plateau-rate.md)
+- [A successor of an earlier release's export can reset a reduced rate](bugs/legacy-successor-resets-plateau-rate.md)
 - [`log copy` omitted the base snapshot of an early trim](bugs/log-copy-omits-early-base.md)
 - [An unfrozen stage ignored the reductions of `ReduceLROnPlateau`](bugs/unfrozen-stage-ignores-plateau.md)
 - [A leading coordinator that loses its large packets keeps its term](bugs/leader-loses-large-packets.md)
-- [The feed is refused after a restore that loses its batches (open)](bugs/feed-refused-after-restore.md)
-- [An older read log misplaces rows, or is refused (open)](bugs/older-read-log-misplaces-rows.md)
+- [The feed is refused after a restore that loses its batches](bugs/feed-refused-after-restore.md)
+- [An older read log misplaces rows, or is refused](bugs/older-read-log-misplaces-rows.md)
 - [The mirror silently kept an unreadable block](bugs/mirror-keeps-unreadable-block.md)
 - [`log verify` passed a base snapshot with a damaged header](bugs/log-verify-skips-unreadable-base.md)
 - [`renew` disconnected holders that had left the fleet file](bugs/renew-disconnects-unlisted-servers.md)
@@ -776,13 +778,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A `.zip` file that was still arriving stopped `feed --follow`](bugs/feed-incomplete-zip-stops-feed.md)
 - [A column of numbers named `num_comments` was text](bugs/feed-numeric-comments-column-is-text.md)
 - [Each read of a wide table cost the square of its 32-bit counters](bugs/feed-quadratic-in-counters.md)
-- [A cell of over 131,072 characters stops the feed (open)](bugs/feed-refuses-long-cell.md)
+- [A cell of over 131,072 characters stops the feed](bugs/feed-refuses-long-cell.md)
 - [A member that is being appended to a compressed file stopped the feed](bugs/feed-stops-at-appended-member.md)
 - [Another user's `gzip` stopped `feed --follow`](bugs/feed-unreadable-copy-stops-feed.md)
 - [The job is called healthy just after `history choose` has abandoned every copy (open)](bugs/healthy-after-history-choice.md)
-- [Coordinators ask for running workers of another history, and `history choose` can elect no leader (open)](bugs/start-gate-hides-other-history.md)
-- [`feed --steps` cannot always resume with a producer's certificate (open)](bugs/steps-feed-needs-operator-certificate.md)
-- [A stream ignores its time table (open)](bugs/stream-ignores-time-table.md)
+- [Coordinators ask for running workers of another history, and `history choose` can elect no leader](bugs/start-gate-hides-other-history.md)
+- [`feed --steps` cannot always resume with a producer's certificate](bugs/steps-feed-needs-operator-certificate.md)
+- [A stream ignores its time table](bugs/stream-ignores-time-table.md)
 - [A transient error in the build of a stage made a worker refuse the job until its restart](bugs/transient-build-error-refuses-job.md)
 - [A copy hid the write error of a disk that had no room for a step record](bugs/copy-hides-record-error.md)
 - [A grand total without a time was fed if earlier totals had one](bugs/feed-grand-total-is-fed.md)
@@ -790,8 +792,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Another user's `gzip` of a file that was just renamed stops `feed --follow`](bugs/feed-unreadable-copy-of-renamed-file.md)
 - [`--continue-file` repeats the rows of an incomplete compressed file](bugs/feed-continued-archive-repeats-rows.md)
 - [An incomplete member stops the feed after an upgrade (partly open)](bugs/feed-upgrade-stops-at-incomplete-member.md)
-- [A member of one byte, or an incomplete one with changed options, stops the feed (open)](bugs/feed-stops-at-incomplete-member.md)
-- [A grand total is fed if one of the first three rows has a label (open)](bugs/feed-grand-total-after-early-label.md)
-- [The forecaster skips labelled rows that have a time in `--time-column` (open)](bugs/forecaster-skips-rows-with-stated-time.md)
-- [No option feeds an ambiguous label in a column without a name (open)](bugs/feed-ambiguous-label-in-unnamed-column.md)
+- [A member of one byte, or an incomplete one with changed options, stops the feed](bugs/feed-stops-at-incomplete-member.md)
+- [A grand total is fed if one of the first three rows has a label](bugs/feed-grand-total-after-early-label.md)
+- [The forecaster skips labelled rows that have a time in `--time-column`](bugs/forecaster-skips-rows-with-stated-time.md)
+- [No option feeds an ambiguous label in a column without a name](bugs/feed-ambiguous-label-in-unnamed-column.md)
 - [The forecaster used a total that had a number in `--time-column`](bugs/forecaster-uses-total-with-stated-time.md)

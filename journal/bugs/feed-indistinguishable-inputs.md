@@ -1,4 +1,4 @@
-# Inputs that the feed cannot tell from ordinary ones (open)
+# Inputs that the feed cannot tell from ordinary ones
 
 The README's known issues list these. In each row, two histories give the feed equal observations and have different right results, so no rule
 gets both right. The feed takes the ordinary history, since a stop would break plain use. The notices go to standard error.
@@ -46,3 +46,5 @@ These tests are expected to fail:
 | One first poll at midnight | `test_first_poll_at_midnight_ignores_a_local_hour` |
 | A copy with a few middle rows | `test_rotated_copy_with_a_few_middle_rows_is_not_fed` |
 | A lost read log | `test_feed_continues_without_its_read_log_after_a_file_was_deleted` |
+
+The design in [The feed's position and the identity of files](../feed-identity.md) has since replaced this code and its test.

@@ -1,4 +1,4 @@
-# The feed is refused after a restore that loses its batches (open)
+# The feed is refused after a restore that loses its batches
 
 - **Found by** the independent test of the operator's tools.
 - **Shows as** "records that batch 30 was acknowledged, but the job has only 20" after `history choose` on old images, and in a successor from a log copy.
@@ -12,3 +12,5 @@
   Its first version accepted any earlier copy, which [was wrong](older-read-log-misplaces-rows.md).
   On real processes, both procedures fed every row once with such an earlier copy, without an update and with files in name order.
 - **Test:** `test_feed_continues_after_a_restore_of_the_job`, which is expected to fail without that backup.
+
+The design in [The feed's position and the identity of files](../feed-identity.md) has since replaced this code and its test.

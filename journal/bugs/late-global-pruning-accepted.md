@@ -1,4 +1,4 @@
-# Periodic global pruning uses each stage's own threshold (open)
+# Periodic global pruning uses each stage's own threshold
 
 - **Found by** the independent test of clients.
 - **Shows as** an error of 1.53 relative to PyTorch's update, with a hook that prunes by a global quantile in every sixth step. `check` accepts it.
@@ -11,3 +11,5 @@
 - **Not tried:** blocking writes to files during the trial, with a timeout. A hook can also send requests or start processes.
 - **Rejected without a trial:** a guard in the running job. A stage cannot tell a reduction over all layers from one over a block that it holds entirely.
 - **Tests:** `test_late_global_pruning_is_refused` is expected to fail. `test_check_does_not_run_the_hook_of_a_later_step` covers the overwritten file.
+
+The design in [The update and schedule rules, and the upgrade to them](../contract-upgrade.md) has since replaced this code and its test.

@@ -1,4 +1,4 @@
-# A successor from weights without metadata accepts the old feed (open)
+# A successor from weights without metadata accepts the old feed
 
 - **Found by** the independent test of the operator's tools.
 - **Showed as** 80 of 80 rows trained again, when the feed started before `log resubmit`.
@@ -8,3 +8,5 @@
 - **Test:** `tests/feed/test_successor_guard.py`.
 - **Cost:** two more requests at the start of a feed.
 - **Expected to fail:** `test_successor_from_weights_without_metadata_refuses_the_old_producer`.
+
+The design in [The feed's position and the identity of files](../feed-identity.md) has since replaced this code and its test.

@@ -1,4 +1,4 @@
-# A cache keeps its values when an update changes its option (open)
+# A cache keeps its values when an update changes its option
 
 - **Found by** the developers, as a limit of an earlier fix.
 - **Showed as** a lazily filled table that still had the old gain after the update.
@@ -19,3 +19,5 @@
 - **Tried and not kept, for a cache that the example batch does not fill:** running the test with inputs that are 1024 times larger. A prototype found neither a cache behind a limit on an activation nor one for batches of one row. Using the job's logged batches was not attempted.
 - **Open:** in an update of code and options, a maximum that no batch has raised equals a cache in its state and in every step, and is refused. Renaming it loses nothing: `test_update_of_the_code_and_of_the_start_of_an_unreached_maximum_is_accepted`.
 - **Test:** `test_update_refills_a_cache_that_depends_on_an_option`, `test_cache_gets_the_new_option` and `test_cache_that_a_function_fills_gets_the_new_option` are expected to fail. The other tests of `tests/compute/test_stale_caches.py` have the state that a fix must keep.
+
+The design in [The update and schedule rules, and the upgrade to them](../contract-upgrade.md) has since replaced this code and its test.

@@ -1,4 +1,4 @@
-# A feed of an unreleased build stops at an upgrade (open)
+# A feed of an unreleased build stops at an upgrade
 
 - **Found by** the independent test of the feed's fixes.
 - **Showed as** "batch 13 is not the one" for `YYMMDD` dates and an elapsed time, and "the first 150 rows differ" for an offset in minutes. Feeds of the releases continue.
@@ -6,3 +6,5 @@
 - **Not undone:** the old rules misread these files silently in plain use. The stop is a refusal, and repeats and skips no row.
 - **Rejected, not tried:** skipping the comparison of the last batch removes a check from every such feed, and an elapsed time would continue with misread retained times. A version 6 would tell the logs apart, but is a new stored format for builds that were never released.
 - **Test:** `test_read_log_of_version_5_continues_with_new_rules` in `tests/forecasting/test_time_notations.py`, an expected failure.
+
+The design in [The feed's position and the identity of files](../feed-identity.md) has since replaced this code and its test.
