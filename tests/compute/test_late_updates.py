@@ -70,7 +70,9 @@ def create_pruned_job(model, **options):
     ("model", "schedule"), [(Pruned, "period"), *((PrunedModule, name) for name in SCHEDULES)]
 )
 def test_late_global_pruning_is_refused(model, schedule):
-    with pytest.raises(InvalidInputError, match=r"contract rule 'update'.*is_update_stage_local"):
+    with pytest.raises(
+        InvalidInputError, match=r"rule 'update'.*test_late_updates\.py:\d+.*is_update_stage_local"
+    ):
         pipeline = start_pipeline(create_pruned_job(model, action="global", schedule=schedule))
         for seed in range(6):
             pipeline.run_step(create_batch(seed))

@@ -51,6 +51,13 @@ def log_statistics(layer, values):
     return values
 
 
+def rotate_pairs(layer, values):
+    """The rotary embedding of Llama's reference code."""
+    angles = torch.arange(values.shape[1])[:, None] / torch.arange(1.0, 1 + WIDTH // 2)
+    pairs = torch.view_as_complex(values.unflatten(2, (-1, 2)))
+    return torch.view_as_real(pairs * torch.polar(torch.ones_like(angles), angles)).flatten(2)
+
+
 def zero_outliers(layer, values):
     values = values.clone()
     values[values > 2] = 0
@@ -62,6 +69,7 @@ INDEPENDENT_FUNCTIONS = {
     "time_major": encode_causally,
     "loop": run_steps,
     "log": log_statistics,
+    "complex": rotate_pairs,
     "masked_assignment": zero_outliers,
     "recurrent": lambda layer, values: layer.lstm(values.transpose(0, 1))[0].transpose(0, 1),
     "convolution": lambda layer, values: layer.convolution(values.mT).mT,
@@ -171,6 +179,31 @@ def test_branch_on_a_new_shape_halts(name):
     pipeline.run_step(create_batch(5))
     with pytest.raises(InvalidInputError, match=f"rule 'rows': .*{LINE}.*microbatch_count = 1"):
         pipeline.run_step(create_batch(9))
+
+
+class LayerNormOverRows(nn.Module):
+    def forward(self, values):
+        return functional.layer_norm(values, values.shape)
+
+
+class StockLayerModel(FunctionModel):
+    """Only a container calls the middle layer."""
+
+    def build_unsplit(self):
+        layers = {
+            "batch_first": nn.TransformerEncoderLayer(WIDTH, 2, 16, dropout=0.0, batch_first=True),
+            "time_major": nn.TransformerEncoderLayer(WIDTH, 2, 16, dropout=0.0),
+            "softmax": nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.Softmax(0)),
+            "layer_norm": nn.Sequential(nn.Linear(WIDTH, WIDTH), LayerNormOverRows()),
+        }
+        return nn.Sequential(nn.Linear(WIDTH, WIDTH), layers[self.name], nn.Linear(WIDTH, 1))
+
+
+@pytest.mark.parametrize("name", ["batch_first", "time_major", "softmax", "layer_norm"])
+def test_layer_of_pytorch_in_a_container_trains_as_unsplit(tmp_path, name):
+    pipeline = start_pipeline(create_job(StockLayerModel, name=name))
+    assert pipeline.job.microbatch_count == (4 if name == "batch_first" else 1)
+    assert_equals_unsplit(pipeline, [create_batch(length) for length in (4, 7)], tmp_path)
 
 
 def test_audit_of_a_new_shape_changes_no_bit():

@@ -122,9 +122,8 @@ class TransientAttributes:
             message = f"{read}, which another stage writes in its own copy; {_BOUNDARY_REMEDY}"
             self._violation = ContractError("boundary", message)
         elif self._is_split and (owner, name) in self._step_writes:
-            self._violation = UnsplittableError(
-                f"contract rule 'rows': {read}, which one microbatch has written"
-            )
+            message = f"{read}, which one microbatch has written (name a cache in scratch_attributes)"
+            self._violation = UnsplittableError(f"contract rule 'rows': {message}")
         else:
             self._violation = ContractError("state", f"{read} before the pass writes it; {STATE_REMEDY}")
         return self._violation
