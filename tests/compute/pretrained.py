@@ -89,6 +89,24 @@ class TiedLanguageModel(WeightedLanguageModel):
         return super().get_inputs(batch) | decoder_inputs
 
 
+class StoredConfigClassifier(LanguageModel):
+    """The module's first loss sets `problem_type` in the config."""
+
+    def __init__(self):
+        self.config = create_config("bert", num_labels=3, pad_token_id=0)
+
+    def build_module(self):
+        return transformers.BertForSequenceClassification(self.config)
+
+    build_unsplit = build_module
+
+    def get_inputs(self, batch):
+        return super().get_inputs(batch) | {"labels": batch["tokens"][:, 0] % 3}
+
+    def compute_loss(self, output, batch):
+        return output.loss
+
+
 class AudioClassifier(ModuleModel):
     """The library installs this class's hooks for hidden states in the first forward pass."""
 

@@ -129,6 +129,11 @@ def test_model_that_always_captures_hidden_states_equals_the_unsplit_model(tmp_p
     assert_equals_unsplit(pipeline, [pretrained.AudioClassifier().create_example_batch()] * 2, tmp_path)
 
 
+def test_classifier_with_a_stored_config_equals_the_unsplit_model(tmp_path, pretrained):
+    job = replace(LANGUAGE_JOB, model="tests.compute.pretrained:StoredConfigClassifier", stage_count=2)
+    assert_equals_unsplit(start_pipeline(job), [pretrained.create_token_batch(1)] * 2, tmp_path)
+
+
 def test_new_head_of_from_pretrained_without_kernels_is_accepted(tmp_path, pretrained):
     pretrained.LanguageModel().build_module().save_pretrained(tmp_path)
     model, options = f"{pretrained.__name__}:LoadedClassifier", {"directory": str(tmp_path)}
