@@ -136,6 +136,26 @@ def test_scratch_attribute_is_not_stored(tmp_path, name):
     assert not pipeline.executors[0].built.state.stored_attributes.get_carried_values()
 
 
+class LargeTables(Pair):
+    def __init__(self, kind):
+        super().__init__()
+        self.table = {"dict": dict.fromkeys(range(5000), 0), "list": [0] * 5000, "array": np.zeros(5000)}[
+            kind
+        ]
+
+    def forward(self, values):
+        self.table[4999] += int(is_rare(values))
+        return super().forward(values)
+
+
+@pytest.mark.parametrize("kind", ["dict", "list", "array"])
+def test_rare_write_to_a_large_table_halts(kind):
+    pipeline = start_pipeline(create_job(Model, module_class="LargeTables", kind=kind))
+    pipeline.run_step(BATCHES[0])
+    with pytest.raises(InvalidInputError, match=rf"rule 'state': .*module\.table.*{LINE}"):
+        pipeline.run_step(BATCHES[1])
+
+
 OBJECT_FACTORIES = {
     "iterator": itertools.count,
     "context": lambda: contextvars.ContextVar("name"),
