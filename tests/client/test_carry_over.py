@@ -15,6 +15,7 @@ from livestage.storage import log_format
 from livestage.storage.batch_index import BatchIndexWriter
 from livestage.storage.files import LocalFileSystem
 from tests.client.imports import (
+    ALL_STEPS,
     NO_STEPS,
     PAYLOAD,
     SEED_COUNT,
@@ -386,11 +387,12 @@ def test_cursor_is_adopted_only_if_it_continues_the_producer(tmp_path, own_curso
             own.append_batch(PAYLOAD, "a", cursor=own_cursor)
         initial, own.request_limit = list(own.payloads), request_limit
         directories = [other.write_directory(tmp_path / str(request_limit))]
+        if submitted_ranges := ALL_STEPS if own_cursor == "own" else None:
+            check_refusal(own, directories, "from 2 to . may repeat data.* from a")
         with contextlib.suppress(InterruptedError):
-            run_carry_over(own, directories)
+            run_carry_over(own, directories, submitted_ranges=submitted_ranges)
         own.request_limit = None
-        result = run_carry_over(own, directories)
-        assert result.diverged_producers == ({"a"} if own_cursor == "own" and result.batch_count else set())
+        run_carry_over(own, directories, submitted_ranges=submitted_ranges)
         assert (own.get_last_sequence("a"), own.get_producer("a").cursor) == expected
         assert own.get_producer("carried-over").cursor is None
         assert sorted(own.payloads) == sorted({*initial, *other.states[-1]})

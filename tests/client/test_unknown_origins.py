@@ -5,6 +5,7 @@ import struct
 import pytest
 
 from livestage.protocol.digests import compute_digest
+from livestage.protocol.errors import InvalidInputError
 from livestage.storage import batch_index, log_format
 from livestage.storage.batch_index import BatchIndexWriter
 from livestage.storage.files import LocalFileSystem
@@ -162,3 +163,28 @@ def test_index_of_version_1_is_converted_or_decides_only_about_other_bytes(tmp_p
         check_refusal(own, [directory], "of step 2 have the bytes")
     run_carry_over(own, [directory], submitted_ranges=None if is_converted else NO_STEPS)
     assert list_numbers(own) == [*range(1, 10), 100]
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_equal_retrainings_of_two_abandoned_histories_are_not_taken_for_one_batch(tmp_path, is_committed):
+    own, directories = add_batches(JobModel("job"), [1]), []
+    for incarnation, producer in ((2, "a"), (3, "b")):
+        other = add_batches(own.fork_history(incarnation), [100], producer)
+        other.commit_rollback(1, [2], is_old_release=True)
+        directories.append(
+            add_batches(other, [], should_commit=is_committed).write_directory(tmp_path / producer)
+        )
+    assert [run_carry_over(own, directories[:1]).batch_count for _ in range(2)] == [1, 0]
+    with pytest.raises(InvalidInputError, match="one history at a time"):
+        run_carry_over(own, directories, submitted_ranges=ALL_STEPS)
+    check_decision(own, directories[1], False, 4)
+    assert run_carry_over(own, directories).batch_count == 0
+    assert list_numbers(own) == [1, 100, 100]
+
+
+def test_retraining_of_an_earlier_release_that_two_histories_share_is_submitted_once(tmp_path):
+    own = add_batches(JobModel("job"), [1])
+    parent = retrain_skipped_batch(own.fork_history(2), b"100")
+    others = [add_batches(parent.fork_history(number), [number], "b") for number in (3, 4)]
+    run_carry_over(own, [other.write_directory(tmp_path / str(i)) for i, other in enumerate(others)])
+    assert sorted(list_numbers(own)) == [1, 3, 4, 100]

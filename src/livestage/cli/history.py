@@ -9,7 +9,6 @@ import typer
 from livestage.cli.import_options import AcceptLossOption, SubmitUnknownOption, create_policy, print_omissions
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import escape_text, format_table, print_json
-from livestage.protocol.text import format_names
 
 if TYPE_CHECKING:
     from livestage.protocol.witness import HistorySummary
@@ -96,14 +95,6 @@ def carry_over_history(
             "although this job has the same bytes under another producer or sequence number, so "
             "it trains on both. If they "
             "are the same data, run `livestage rollback` with --retrain for the other steps.",
-            file=sys.stderr,
-        )
-    if result.diverged_producers:
-        print(
-            f"{format_names(sorted(result.diverged_producers))} submitted different batches to the two "
-            "histories, and will continue from this job's cursor. A producer that reads the same source "
-            "again repeats the data of its `carried-over` batches. To avoid that, run `livestage rollback` "
-            "with --retrain for the other steps.",
             file=sys.stderr,
         )
     print_omissions(policy)

@@ -42,13 +42,21 @@ class ImportPolicy:
             raise InvalidInputError(f"{problem}. {remedy}, or pass --accept-loss to omit them")
         self.losses.append(problem)
 
-    def decide_unknown_batches(self, records: Sequence[BatchRecord], explanation: str) -> set[BatchRecord]:
-        """Return those of `records` to omit. Submitting one can repeat it, and omitting one can lose it."""
+    def decide_unknown_batches(self, causes: Mapping[str, Sequence[BatchRecord]]) -> set[BatchRecord]:
+        """Return the records to omit. Submitting one can repeat it, and omitting one can lose it.
+
+        The refusal has every cause, since the operator's answer applies to all.
+        """
+        records = sorted(set(itertools.chain(*causes.values())), key=lambda record: record.step)
         if records and self.submitted_ranges is None:
-            steps = describe_step_ranges(record.step for record in records)
+            explanation = ". Also, ".join(
+                f"the batches of {describe_step_ranges(item.step for item in items)} {cause}"
+                for cause, items in causes.items()
+                if items
+            )
             raise InvalidInputError(
-                f"the batches of {steps} {explanation}. Pass `--submit-unknown FIRST-LAST` for the steps "
-                "that this job lacks, or `--submit-unknown none`"
+                f"{explanation}. Pass `--submit-unknown FIRST-LAST` for the steps that this job lacks, or "
+                "`--submit-unknown none`"
             )
         ranges = self.submitted_ranges or ()
         omitted = [record for record in records if not any(record.step in steps for steps in ranges)]

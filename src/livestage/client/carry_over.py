@@ -6,22 +6,43 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from livestage.client import batch_import
 from livestage.client.api_client import ApiClient
 from livestage.client.batch_import import ImportPolicy
 from livestage.client.batch_selection import PlannedBatch, Selection, describe_steps, select_batches
 from livestage.client.errors import WaitTimeoutError
 from livestage.client.job_history import Divergence, read_divergence
+from livestage.client.producer_divergence import ProducerDivergence
 from livestage.client.session import compute_deadline
 from livestage.client.stopped_job import StoppedJob, group_by_history
 from livestage.protocol.api import ProducerResponse
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.origins import CARRIED_OVER_PRODUCER, is_import_producer
+from livestage.protocol.origins import (
+    CARRIED_OVER_PRODUCER,
+    ImportedSource,
+    create_unique_origin,
+    is_import_producer,
+)
 from livestage.protocol.records import ROLLBACK_PRODUCER, BatchRecord, CommitRecord
 from livestage.protocol.status import ClusterStatus
+from livestage.protocol.text import format_names
 from livestage.storage.batch_index import BatchKey, compute_producer_key, identify_batch
 
 POLL_INTERVAL_S = 0.05
+_EQUAL_BYTES_CAUSE = (
+    "have the bytes of batches of this job, and an earlier release did not record the origin of one of "
+    "the two. If an earlier carry-over or the same producer has submitted those bytes, the job has them"
+)
+_TRIMMED_CAUSE = (
+    "may be among this job's trimmed steps, which no live coordinator's batch index has. If no stopped "
+    "coordinator has it either, you must decide: the job has the steps before the histories diverged"
+)
+_OTHER_CURSOR_CAUSE = (
+    "may repeat data, since this job has different batches from {names}. A producer continues from this "
+    "job's cursor, so if its source still has that data, the job needs none of them"
+)
 
 
 @dataclass
@@ -31,8 +52,6 @@ class CarryOverResult:
     """Steps whose updates the job has, and that an abandoned history rolled back."""
     duplicate_steps: list[int] = field(default_factory=list)
     """Abandoned steps that were submitted, and whose bytes the job also has with another origin."""
-    diverged_producers: set[str] = field(default_factory=set)
-    """Those that keep the job's cursor, and so can send the data of the submitted batches again."""
 
 
 class _KeySet:
@@ -58,6 +77,11 @@ def carry_over_batches(
     others = [
         StoppedJob(group, len(client.config.coordinators)) for group in group_by_history(data_directories)
     ]
+    if policy.submitted_ranges and len(others) > 1:
+        raise InvalidInputError(
+            f"the data directories have {len(others)} histories, which number their steps differently. Pass "
+            "one history at a time with `--submit-unknown FIRST-LAST`"
+        )
     for other in others:
         if job_id != other.manifest.job_id:
             raise InvalidInputError(
@@ -82,15 +106,15 @@ def _carry_over_history(
     kept = {identify_batch(item): item for item in batch_import.list_submitted_records(selection.batches)}
     missing = {key: record for key, record in kept.items() if key not in own_keys}
     unmatched_keys = _KeySet(own_keys - kept.keys())
+    cursors = ProducerDivergence(other, selection.batches, producers, divergence.rows)
+    overlapping = [record for record in missing.values() if cursors.may_repeat_data(record.origin)]
+    names = format_names(sorted({record.origin.producer for record in overlapping}))
     omitted = policy.decide_unknown_batches(
-        [record for key, record in missing.items() if unmatched_keys.may_contain(key)],
-        "have the bytes of batches of this job, and an earlier release did not record the origin of one of "
-        "the two. If an earlier carry-over or the same producer has submitted those bytes, the job has them",
-    )
-    omitted |= policy.decide_unknown_batches(
-        _list_possibly_trimmed(missing.values(), divergence, producers),
-        "may be among this job's trimmed steps, which no live coordinator's batch index has. If no stopped "
-        "coordinator has it either, you must decide: the job has the steps before the histories diverged",
+        {
+            _EQUAL_BYTES_CAUSE: [item for key, item in missing.items() if unmatched_keys.may_contain(key)],
+            _TRIMMED_CAUSE: _list_possibly_trimmed(missing.values(), divergence, producers),
+            _OTHER_CURSOR_CAUSE.format(names=names): overlapping,
+        }
     )
     submitted = set(missing.values()) - omitted
     batches = [PlannedBatch(record, record in submitted) for record, _ in selection.batches]
@@ -99,10 +123,9 @@ def _carry_over_history(
         client, other, batch_import.list_submitted_records(batches), policy, "Repeat the other's `update`"
     )
     batches = batch_import.omit_batches(batches, rejected)
-    diverged = _find_diverged_producers(other, batches, producers)
-    batch_import.submit_planned_batches(client, other, _assign_sequences(other, batches, producers, diverged))
+    assigned = _assign_sequences(other, batches, producers, cursors.diverged_producers)
+    batch_import.submit_planned_batches(client, other, assigned)
     records = batch_import.list_submitted_records(batches)
-    result.diverged_producers |= diverged.intersection(record.producer for record in records)
     result.batch_count += len(records)
     result.duplicate_steps += [
         item.step for item in records if unmatched_keys.has_bytes(identify_batch(item))
@@ -158,7 +181,23 @@ def _select_abandoned_batches(
         policy.losses.append(
             f"the abandoned log is trimmed, and lacks the batches before step {other.first_step}"
         )
+    discarded_keys = set(map(identify_batch, selection.discarded_batches))
+    selection.batches = [
+        batch
+        if identify_batch(batch.record) in discarded_keys
+        else batch._replace(record=_name_unknown_origin(other, batch.record))
+        for batch in selection.batches
+    ]
     return selection
+
+
+def _name_unknown_origin(other: StoppedJob, record: BatchRecord) -> BatchRecord:
+    """An earlier release's name, such as `retrain-5#1`, can recur in another history for another batch."""
+    if record.origin.is_unique:
+        return record
+    history_digest = other.find_record_hash(record.step) or other.compute_copy_digest()
+    origin = create_unique_origin(history_digest, record.step)
+    return replace(record, source=ImportedSource(record.producer, origin))
 
 
 def _list_possibly_trimmed(
@@ -177,19 +216,6 @@ def _list_possibly_trimmed(
         or record.origin.producer not in producers
         or record.origin.sequence <= producers[record.origin.producer].last_sequence
     ]
-
-
-def _find_diverged_producers(
-    other: StoppedJob, batches: Sequence[PlannedBatch], producers: Mapping[str, ProducerResponse]
-) -> set[str]:
-    """Return those whose cursor differs from the abandoned history's at the job's last sequence number."""
-    return {
-        record.producer
-        for record, _ in batches
-        if (producer := producers.get(record.producer)) is not None
-        and record.sequence == producer.last_sequence
-        and other.find_cursor(record) != producer.cursor
-    }
 
 
 def _assign_sequences(

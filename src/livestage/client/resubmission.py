@@ -27,6 +27,12 @@ from livestage.storage.snapshot_check import SnapshotSummary, verify_snapshot
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
 from livestage.storage.state_layout import TensorKind
 
+_UNNAMED_CAUSE = (
+    "were queued by version 0.1, which stored their producers only in the metadata store. Start the old "
+    "job's coordinators and store once with this version. If the store is lost, you must decide: the "
+    "feed sends its batches again, so it needs none of them"
+)
+
 
 class Resubmission(NamedTuple):
     job: StoppedJob
@@ -52,12 +58,7 @@ def plan_resubmission(job: StoppedJob, snapshot: Path, policy: ImportPolicy) -> 
     damaged = batch_import.find_damaged_batches(job, selection.batches, policy)
     batches = omit_batches(selection.batches, damaged)
     unnamed = [record for record in batch_import.list_submitted_records(batches) if not record.producer]
-    skipped = policy.decide_unknown_batches(
-        unnamed,
-        "were queued by version 0.1, which stored their producers only in the metadata store. Start the old "
-        "job's coordinators and store once with this version. If the store is lost, you must decide: the "
-        "feed sends its batches again, so it needs none of them",
-    )
+    skipped = policy.decide_unknown_batches({_UNNAMED_CAUSE: unnamed})
     batches = batch_import.fill_sequence_gaps(
         [b for b in batches if b.record.producer], job.get_last_batches()
     )

@@ -5,7 +5,13 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from livestage.coordinator.schema import COORDINATORS_KEY, StoredState, decode_lineage, decode_value
+from livestage.coordinator.schema import (
+    COORDINATORS_KEY,
+    StoredState,
+    decode_lineage,
+    decode_value,
+    encode_value,
+)
 from livestage.protocol.batches import read_cursor
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.digests import Buffer, compute_secure_digest
@@ -152,6 +158,11 @@ class StoppedJob:
         if (record := self.find_record(step)) is not None:
             return record.compute_hash()
         return None if (record := self.find_record(step + 1)) is None else record.previous_hash
+
+    def compute_copy_digest(self) -> bytes:
+        """Identify this history's queue, whose steps have no record hashes."""
+        position = decode_lineage(self._newest.values).position
+        return compute_secure_digest(encode_value((position, self.find_record_hash(self.head))))
 
     def read_record(self, step: int) -> CommitRecord:
         if (record := self.find_record(step)) is None:
