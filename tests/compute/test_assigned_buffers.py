@@ -1,44 +1,33 @@
 """Buffers and attributes to which steps assign other objects."""
 
 import pytest
-import torch
 from msgspec.structs import replace
-from torch import nn
 
-from tests.compute.components import Dense
+from livestage.protocol.errors import InvalidInputError
+from tests.compute import split_models as models
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
-from tests.known_bugs import split_models as models
-from tests.known_bugs.test_split_models import BATCHES, create_job
-
-
-class PreviousBuffer(Dense):
-    def __init__(self):
-        super().__init__()
-        self.register_buffer("scale", torch.ones(()))
-        self.initial, self.previous = [(self.scale,)], self.scale
-
-    def forward(self, values):
-        scale = self.initial[0][0] + self.previous - self.scale
-        self.previous, self.scale = self.scale, self.scale * 0.5
-        return super().forward(values * scale)
-
-
-class Shifting(models.Sequence):
-    def build_unsplit(self):
-        return nn.Sequential(PreviousBuffer(), Dense())
+from tests.compute.split_jobs import BATCHES, create_job
 
 
 @pytest.mark.parametrize(
-    "job",
+    ("job", "message"),
     [
-        create_job(Shifting),
-        create_job(models.AliasedHistory),
-        create_job(module_class="WithFirst", layer="ReassignedFrequency"),
+        (create_job(models.AnnealingHook, module_class="WithFirst", layer="Gate"), "temperature before"),
+        (
+            create_job(models.LateAnnealingHook, 2, 2, module_class="WithFirst", layer="Gate"),
+            "temperature before",
+        ),
+        (create_job(module_class="WithFirst", layer="AnnealedGate"), "temperature before"),
+        (create_job(models.AliasedHistory), r"compute_loss changes model\.epochs"),
+        (
+            create_job(module_class="WithFirst", layer="ReassignedFrequency"),
+            r"buffer module\.first\.frequency",
+        ),
     ],
 )
-def test_references_keep_their_objects_across_restarts(tmp_path, job):
-    assert_equals_unsplit(pipeline := start_pipeline(job), BATCHES, tmp_path)
-    assert_restarts_keep_the_bits(pipeline.job, BATCHES[:4], tmp_path)
+def test_state_outside_persistent_buffers_is_refused(tmp_path, job, message):
+    with pytest.raises(InvalidInputError, match=message):
+        assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
 
 
 @pytest.mark.parametrize("is_full_state", [False, True])

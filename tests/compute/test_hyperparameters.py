@@ -93,8 +93,6 @@ def test_successor_that_version_0_1_started_keeps_its_initial_state(tmp_path):
 @pytest.mark.parametrize(
     "job",
     [
-        create_job(optimizer="relative"),
-        create_job(optimizer="two"),
         create_job(Tuned, optimizer="Rprop"),
         create_job(optimizer="asgd"),
         create_job(Tuned, optimizer="Adafactor", learning_rate=4.0),

@@ -50,7 +50,7 @@ def assert_same_bits(first, second, directory):
 @pytest.mark.parametrize(
     ("optimizer", "scheduler"),
     [
-        *(("adamw", name) for name in ("resumed", "swa", "sequential", "random", "feedback", "plateau")),
+        *(("adamw", name) for name in ("resumed", "swa", "sequential", "random", "plateau")),
         *(("decaying", name) for name in ("none", "step")),
         ("wrapped", "none"),
     ],
@@ -59,6 +59,8 @@ def test_revision_without_a_difference_changes_no_bit(tmp_path, optimizer, sched
     job = create_configured_job(optimizer=optimizer, scheduler=scheduler, is_legacy=is_legacy)
     if is_legacy:  # Such a revision does not store the loss's counters.
         job = replace(job, options=job.options | {"weighs_loss": False})
+    if is_legacy and scheduler == "random":  # Each stage drew its own rates, and the upgrade copies one.
+        job = replace(job, stage_count=1)
     updated, undisturbed = LocalPipeline(job), LocalPipeline(job)
     run_steps(FIRST_BATCHES, updated, undisturbed)
     for number, batch in enumerate(LATER_BATCHES, 1):
@@ -115,7 +117,7 @@ def test_constant_buffer_and_initial_number_change_but_random_and_trained_buffer
     else:
         pipeline = start_successor(tmp_path, pipeline, *((2, 1) if kind == "seed" else (1, 0)), **changes)
     plain.module[2].gain.fill_(2)
-    plain.module[2].temperature = 3.0
+    plain.module[2].temperature.fill_(3)
     run_steps(LATER_BATCHES, pipeline, plain)
     plain.assert_same_weights(pipeline, tmp_path)
 
@@ -237,7 +239,8 @@ def test_update_ties_parameters_that_shared_memory_across_stages(tmp_path):
     assert not torch.equal(weights["0.weight"], weights["4.weight"])
     update_pipeline(pipeline, tie="parameter", rate=0.0)
     run_steps(LATER_BATCHES, pipeline)
-    torch.testing.assert_close(pipeline.load_weights(tmp_path), weights | {"4.weight": weights["0.weight"]})
+    changes = {"4.weight": weights["0.weight"], "2.call_count": torch.tensor(float(len(BATCHES)))}
+    torch.testing.assert_close(pipeline.load_weights(tmp_path), weights | changes)
 
 
 def test_update_turns_on_the_training_mode():

@@ -1,6 +1,5 @@
 """The worker's implementation of `SupervisedExecutor`."""
 
-import contextlib
 import os
 import select
 import signal
@@ -55,10 +54,7 @@ class ProcessExecutor:
         self._get_process().call_method("prepare")
 
     def ping_process(self) -> None:
-        # A job's `python` can have an earlier release, which exits on an unknown method.
-        # Every release rejects `begin_step` without a `spec` in a reply, and changes no state.
-        with contextlib.suppress(InvariantError):
-            self._get_process().call_method("begin_step")
+        self._get_process().call_method("ping")
 
     def initialize(self) -> bytes:
         self._get_process(should_restart=True).call_method("initialize")
@@ -71,7 +67,6 @@ class ProcessExecutor:
         return self._get_process().get_image()
 
     def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
-        # An earlier release ignores `index` in this call.
         self._get_process().call_method(
             "begin_step", batch, spec=spec, index=int(isinstance(spec, RecordedSpec))
         )

@@ -6,14 +6,15 @@ The first write to a page costs several times as much as copying it, so a step a
 import functools
 import warnings
 import weakref
+from collections.abc import Mapping
 
 import numpy as np
 import torch
 
 from livestage.compute.numerics import get_core_count, run_parallel
 from livestage.compute.tensors import TORCH_DTYPES
-from livestage.protocol.digests import compute_digest
-from livestage.protocol.state import StateDescriptor, StateImage, choose_chunk_size
+from livestage.protocol.digests import Buffer, compute_digest
+from livestage.protocol.state import StateDescriptor, StateImage, choose_chunk_size, describe_state
 from livestage.storage.files import allocate_buffer
 from livestage.storage.memory import get_address
 from livestage.storage.shared_memory import SharedMemory, compute_image_capacity
@@ -190,3 +191,14 @@ class ImagePool:
         spares = [buffer for buffer in self._buffers if not buffer.is_referenced]
         while len(spares) > min_spare_count and len(self._buffers) > max_count:
             self._buffers.remove(spares.pop())
+
+
+def assemble_image(contents: Mapping[TensorEntry, Buffer], values: str) -> StateImage:
+    """`values` are encoded."""
+    layout = StateLayout(list(contents))
+    trailer = layout.encode_trailer(values)
+    data = allocate_buffer(layout.trailer_offset + len(trailer))
+    data[layout.trailer_offset :] = trailer
+    for entry, content in contents.items():
+        data[layout.ranges[entry]] = content
+    return StateImage(describe_state(data), data)

@@ -1,8 +1,14 @@
-"""Gives a job of an earlier release the current `compute_version`, by a revision with no other change."""
+"""Gives a job of an earlier release the current `compute_version`, by a revision before its next step.
+
+    waiting for holders -> trying -> stored
+                           trying -> refused (the job is halted) -> trying
+
+The workers' trial loads each stage's state by the new rules. If it fails, the job keeps its revision and its
+state, and `livestage update` can correct the model. See journal/contract-upgrade.md.
+"""
 
 import math
-
-from msgspec.structs import replace
+from collections import Counter
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import ConflictError
@@ -10,37 +16,55 @@ from livestage.coordinator.leader.fleet import Fleet, count_hosts
 from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import COMPUTE_VERSION
+from livestage.protocol.job import JobManifest
 from livestage.protocol.quorum import QUORUM_SIZE
-from livestage.protocol.releases import resolve_import_seeds
-from livestage.protocol.revisions import describe_legacy_revision
+from livestage.protocol.revisions import create_upgraded_manifest
+from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 
-RETRY_INTERVAL_S = 3600.0
-"""Between failed trials, each of which builds every stage again."""
+MAX_RETRY_INTERVAL_S = 600.0
+"""Between failed trials, each of which builds every stage again. A failure may be a lack of memory."""
 
 
 class ComputeUpgrade:
     def __init__(self, context: Context, state: StoredState, fleet: Fleet, revisions: Revisions) -> None:
         self._context = context
-        self._error: str | None = None
         self._state = state
         self._fleet = fleet
         self._revisions = revisions
+        self._error: str | None = None
+        self._failure_count = 0
         self._retry_time = -math.inf
-        self._attempt_id: int | None = None
+        self._attempt: tuple[int, JobManifest] | None = None
 
     def get_error(self) -> str | None:
         """Return why the last trial failed, unless the job has the revision by now."""
-        return None if self._context.job.has_compute_fixes else self._error
+        return self._error if self._context.job.needs_upgrade else None
+
+    def limit_steps(self, last_step: int) -> int:
+        """A rollback and its skipped steps run no model code, and a revision waits for them."""
+        if not self._context.job.needs_upgrade:
+            return last_step
+        return min(last_step, max(self._state.head, self._state.settings.last_skipped_step))
 
     def handle_tick(self) -> None:
         context, proposal = self._context, self._revisions.proposal
-        if context.job.has_compute_fixes or context.get_time() < self._retry_time:
+        if not context.job.needs_upgrade or context.get_time() < self._retry_time:
             return
-        if proposal is not None and proposal.proposal_id != self._attempt_id:
+        if proposal is None and self._has_current_holders():
+            manifest = create_upgraded_manifest(
+                context.initial_manifest, context.manifest, self._find_hash_seed()
+            )
+            self._attempt = context.environment.random.getrandbits(62), manifest
+        elif proposal is None or self._attempt is None or proposal.proposal_id != self._attempt[0]:
             return
-        if proposal is not None or self._has_current_holders():
-            self._propose_revision(is_new=proposal is None)
+        try:
+            self._revisions.handle_request(
+                self._attempt[1], self._attempt[0], should_apply=True, is_automatic=True
+            )
+        except (ConflictError, InvalidInputError) as error:
+            self._error = str(error)
+            delay_s = compute_backoff(TIMEOUTS.demotion_s, self._failure_count, MAX_RETRY_INTERVAL_S)
+            self._retry_time, self._failure_count = context.get_time() + delay_s, self._failure_count + 1
 
     def _has_current_holders(self) -> bool:
         """A trial needs a loaded state, and would delay a stage that is recovering."""
@@ -49,27 +73,8 @@ class ComputeUpgrade:
             for stage in self._fleet.stages
         )
 
-    def _propose_revision(self, is_new: bool) -> None:
-        context, manifest = self._context, self._context.manifest
-        if is_new or self._attempt_id is None:
-            self._attempt_id = context.environment.random.getrandbits(62)
-        config = replace(
-            manifest.config, compute_version=COMPUTE_VERSION, uses_import_seeds=resolve_import_seeds(manifest)
-        )
-        revised = replace(
-            manifest,
-            config=config,
-            revision=(manifest.revision or 0) + 1,
-            legacy_revision=describe_legacy_revision(manifest, config.options),
-        )
-        try:
-            self._revisions.handle_request(revised, self._attempt_id, should_apply=True, is_automatic=True)
-        except (ConflictError, InvalidInputError) as error:
-            self._error = str(error)
-            self._retry_time = context.get_time() + RETRY_INTERVAL_S
-            self._report_wait(f"{error}; correct that, and run `livestage update`")
-
-    def _report_wait(self, reason: str) -> None:
-        self._context.report_incident(
-            "control", f"The job does not have compute_version {COMPUTE_VERSION} yet, because {reason}"
-        )
+    def _find_hash_seed(self) -> int:
+        """Without a recorded seed, each worker has trained with its own. Most of them decide."""
+        heartbeats = (worker.heartbeat for stage in self._fleet.stages for worker in stage.get_live_holders())
+        counts = Counter(heartbeat.hash_seed for heartbeat in heartbeats if heartbeat is not None)
+        return max(sorted(counts), key=counts.__getitem__, default=0)

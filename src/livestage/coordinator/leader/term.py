@@ -87,7 +87,9 @@ class Leader:
         self.rollbacks = Rollbacks(context, state, self.fleet, self._retrainer)
         self.coordinator_changes = CoordinatorChanges(context, state, peers)
         self.migrations = Migrations(context, state, self.fleet)
-        self.health = Health(context, state, peers, self.fleet, self.clock, self.committer)
+        self.health = Health(
+            context, state, peers, self.fleet, self.clock, self.committer, self.compute_upgrade
+        )
         self.assignments = Assignments(context, state, self.fleet, self.clock, self.committer, self.health)
         self._reruns = Reruns(context, state, self.fleet)
         self._extra_holders = ExtraHolders(
@@ -405,6 +407,7 @@ class Leader:
         if self.phase is TermPhase.STARTING and self._can_start(now):
             self.phase = TermPhase.LEADING
         last_step = get_last_runnable_step(self.state) if self.phase is TermPhase.LEADING else 0
+        last_step = self.compute_upgrade.limit_steps(last_step)
         if delay_s := self.throttle.delay_s:
             last_step = min(last_step, self.state.head + (now >= self.clock.last_commit_time + delay_s))
         while (step := self.clock.runnable_step + 1) <= last_step and (
