@@ -1,6 +1,8 @@
 """Nodes accept a certificate before its validity starts, and refuse it after its end."""
 
+import dataclasses
 import datetime
+from types import SimpleNamespace
 
 import pytest
 
@@ -19,13 +21,21 @@ async def test_nodes_connect_while_their_clocks_precede_the_certificates(fleet, 
 
 
 @pytest.mark.parametrize("is_dialer_expired", [True, False])
-def test_expired_certificate_is_refused(tmp_path, monkeypatch, is_dialer_expired):
+@pytest.mark.parametrize("expired_name", ["certificate", "authority"])
+def test_expired_certificate_is_refused(tmp_path, monkeypatch, is_dialer_expired, expired_name):
     async def send_message(fleet, _):
         with monkeypatch.context() as patch:
             patch.setattr(certificates, "VALIDITY", datetime.timedelta(hours=-1))
             patch.setattr(CertificateAuthority, "has_expired", lambda _: False)
             old_authority = CertificateAuthority.create(tmp_path / "old")
-            tls = old_authority.issue_certificate("expired", CertificateRole.WORKER, tmp_path / "expired")
+            issuer = old_authority
+            if expired_name == "authority":  # Version 0.1 issued certificates that outlast their authority.
+                later = SimpleNamespace(
+                    subject=old_authority.certificate.subject,
+                    not_valid_after_utc=fleet.authority.certificate.not_valid_after_utc,
+                )
+                issuer = dataclasses.replace(old_authority, certificate=later)
+            tls = issuer.issue_certificate("expired", CertificateRole.WORKER, tmp_path / "expired")
         valid_tls = fleet.issue_certificate("valid")
         for path in (tls.authority, valid_tls.authority):
             with open(path, "wb") as file:
@@ -34,7 +44,7 @@ def test_expired_certificate_is_refused(tmp_path, monkeypatch, is_dialer_expired
         dialer, listener = (expired, valid) if is_dialer_expired else (valid, expired)
         dialer.set_address(listener.name, listener.address)
         await wait_until(
-            lambda: "certificate expired" in valid.get_errors("connection_lost"),
+            lambda: f"{expired_name} expired" in valid.get_errors("connection_lost"),
             lambda: dialer.send(listener.name, CommitRequest(0, 1, 1)),
         )
         assert listener.received == []

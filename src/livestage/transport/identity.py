@@ -65,16 +65,16 @@ def is_certificate_revoked(peer_certificate: Mapping[str, Any], entries: Collect
     return any(is_before_cutoff(entry, name, start_time) for entry in entries)
 
 
-def check_expiry(peer_certificate: Mapping[str, Any]) -> None:
+def check_expiry(peer_certificate: Mapping[str, Any], context: ssl.SSLContext) -> None:
     """Replaces OpenSSL's check of the validity period, for a context without `checks_validity_period`.
 
-    The period's start protects nothing, and a server that boots without a time source precedes it. An
-    authority expires together with its certificates.
+    The period's start protects nothing, and a server that boots without a time source precedes it. A
+    certificate of version 0.1 can outlast its authority, which is among those of `context`.
     """
-    if time.time() > ssl.cert_time_to_seconds(peer_certificate["notAfter"]):
-        raise ssl.SSLCertVerificationError(
-            f"the peer's certificate expired on {peer_certificate['notAfter']}, by this host's clock"
-        )
+    issuers = [item for item in context.get_ca_certs() if item["subject"] == peer_certificate["issuer"]]
+    for name, certificate in [("certificate", peer_certificate), *(("authority", item) for item in issuers)]:
+        if time.time() > ssl.cert_time_to_seconds(expiry := str(certificate["notAfter"])):
+            raise ssl.SSLCertVerificationError(f"the peer's {name} expired on {expiry}, by this host's clock")
 
 
 class TlsContext(ssl.SSLContext):

@@ -176,7 +176,7 @@ class Network:
         state = self._states[connection]
         certificate = connection.stream.session.getpeercert() or {}
         identity = parse_identity(certificate)
-        check_expiry(certificate)
+        check_expiry(certificate, connection.stream.session.context)
         state.certificate = certificate
         if is_certificate_revoked(certificate, self._revoked_names):
             raise InvalidInputError(f"certificate name = {identity.name!r}: revoked")
