@@ -34,8 +34,9 @@ repeated three batches and `skip` lost one. `--submit-unknown` therefore takes s
 
 One case is decided without the operator: a batch whose number is still free, in a job whose carried-over batches are all visible, cannot be among the trimmed steps.
 
-A batch of an earlier release that is imported now gets its old name as its origin, such as `retrain-5#1`, so that a repeat finds it. Two abandoned histories
-of an earlier release can both have that name with equal bytes from different producers. The second then counts as the first.
+A batch of an earlier release that is imported now needs an origin, so that a repeat finds it. Its old name, such as `retrain-5#1`, failed: two abandoned histories
+can both have that name with equal bytes from different producers, and the second counted as the first. It now gets `unknown-HASH#STEP`, from its step's record hash,
+so a step that two histories share is still one batch, and two others with equal bytes are refused.
 
 ## The cursor
 
@@ -47,7 +48,10 @@ the leader was killed: 38 ms without cursors; 32 ms and 1.0 s with 256 cursors o
 
 One invariant keeps it usable: the cursor is that of batch `last_sequence`. "Never adopt a carried-over batch's cursor" was the first plan. With free numbers kept, it
 leaves a producer at the new number and the old position, so it sends every carried row again. Instead, a producer continues with the abandoned history's numbers and cursors
-if its cursor equals that history's at the same number. Otherwise all its batches become `carried-over`, and neither changes.
+if its cursor equals that history's at the same number. Otherwise neither changes.
+
+Submitting the batches of such a producer as `carried-over`, with a notice, failed: it resumes at the job's cursor, and sends their rows again. There was no notice if the job was ahead,
+or if the cursors were equal after different batches. Omitting them loses the rows that the source no longer has. So they are refused like the other undecidable ones.
 
 ## Not shared
 

@@ -82,7 +82,7 @@ One run each, in network namespaces, until a write of 3 kB and a commit after th
 
 ## An executor
 
-No schedule keeps P4 for repeated hangs ([the argument](bugs/repeated-hangs-look-like-a-slow-batch.md)), but every finite series of them can end. The holder that restarts a call that is slow everywhere now repeats that.
+No schedule of restarts keeps P4 for repeated hangs, which stay [an open bug](bugs/repeated-hangs-look-like-a-slow-batch.md), but every finite series of them can end. The holder that restarts a call that is slow everywhere now repeats that.
 By arithmetic, with two holders:
 
 | Timeouts | A call of 40 s | A call of 100 s | Two hangs on both holders |

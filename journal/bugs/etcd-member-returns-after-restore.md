@@ -11,4 +11,4 @@
   a healthy job, both after a choice and after the return of the newer coordinator.
 - **Not tried:** removing the member during `history choose`. It would not cover the return without a choice, and the coordinators do not
   control etcd's processes. Once the member leads, its removal cannot commit.
-- **Outcome:** a limit in `docs/guarantees.md`. `test_majority_from_old_images_continues_once_the_returned_member_is_stopped` tests the remedy.
+- **Outcome:** open. It is no limit: the restored majority can remove the member before it returns. `test_majority_from_old_images_continues_once_the_returned_member_is_stopped` tests the remedy.

@@ -12,7 +12,7 @@
   `test_both_holders_hang_twice_in_one_step`.
 - **Cost:** a slow call after a hang in the same step takes 10 s longer.
 
-## A limit: the same call hangs again after its restart
+## Open: the same call hangs again after its restart
 
 In seeds 550029 and 5893011, one call hung twice on one of two holders, with no spare. The second attempt has a timeout of 60 s. If the call hangs
 twice on all holders, it has none. Seeds 890218 and 5592519 are such cases: both holders of a stage hung, and the one that restarted hung again.

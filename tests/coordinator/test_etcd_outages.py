@@ -1,25 +1,20 @@
 """The manual's remedies for a majority of etcd members that has forgotten its log."""
 
-import contextlib
 import shutil
-import time
 from pathlib import Path
 
-import pytest
-
 from livestage.provisioning.etcd_config import ETCD_NEW_CONFIG_NAME
-from livestage.testbed.etcd import LocalEtcd, query_member
-from tests.coordinator.test_stores import ANSWER_TIMEOUT_S
+from livestage.testbed.etcd import LocalEtcd
+from tests.coordinator.etcd_faults import (
+    create_two_members_anew,
+    return_member_to_old_images,
+    store_large_value,
+)
 
 
 def test_new_cluster_follows_two_members_that_were_created_beside_an_old_one(tmp_path: Path) -> None:
     with LocalEtcd(tmp_path) as cluster:
-        indices = (0, 1)
-        for index in indices:
-            cluster.kill_member(index)
-            shutil.rmtree(cluster.members[index].directory / "data")
-        for index in indices:
-            cluster.start_member(index, ETCD_NEW_CONFIG_NAME)
+        create_two_members_anew(cluster)
         for index in range(3):
             cluster.kill_member(index)
             shutil.rmtree(cluster.members[index].directory / "data", ignore_errors=True)
@@ -28,43 +23,8 @@ def test_new_cluster_follows_two_members_that_were_created_beside_an_old_one(tmp
         assert store_large_value(cluster, 0)
 
 
-def store_large_value(cluster: LocalEtcd, index: int) -> bool:
-    """Return whether the member `index` stores it within `ANSWER_TIMEOUT_S`."""
-    deadline = time.monotonic() + ANSWER_TIMEOUT_S
-    request = {"key": "AQ==", "value": "AAAA" * 1000}
-    while time.monotonic() < deadline:
-        with contextlib.suppress(OSError):
-            query_member(cluster.members[index].client_url, cluster.client_tls, "kv/put", request)
-            return True
-        time.sleep(0.1)
-    return False
-
-
-def commit_values(cluster: LocalEtcd, index: int, count: int) -> None:
-    if not all(store_large_value(cluster, index) for _ in range(count)):
-        pytest.fail("etcd stores no value before the fault")
-
-
 def test_majority_from_old_images_continues_once_the_returned_member_is_stopped(tmp_path: Path) -> None:
     with LocalEtcd(tmp_path) as cluster:
-        directories = {index: cluster.members[index].directory for index in (1, 2)}
-        for restart_index in range(5):  # Each raises the raft term.
-            for index in range(3):
-                cluster.kill_member(index)
-            for directory in directories.values() if restart_index == 0 else ():
-                shutil.copytree(directory / "data/member", directory / "image")
-            for index in range(3):
-                cluster.start_member(index)
-            commit_values(cluster, 0, 1)
-        cluster.kill_member(0)
-        for index, directory in directories.items():
-            cluster.kill_member(index)
-            shutil.rmtree(directory / "data/member")
-            (directory / "image").rename(directory / "data/member")
-        for index in directories:
-            cluster.start_member(index)
-        commit_values(cluster, 1, 50)
-        cluster.start_member(0)
-        time.sleep(5)  # The election that the member causes.
+        return_member_to_old_images(cluster)
         cluster.kill_member(0)
         assert store_large_value(cluster, 1)
