@@ -99,3 +99,23 @@ def test_job_trains_on_each_row_once_after_random_histories(tmp_path, sizes):
                 own.request_limit = None
                 command(submitted_ranges=NO_STEPS)
         assert finish_feed(own) == list(range(ROW_COUNT)), seed
+
+
+@pytest.mark.parametrize("size", [2, 3])
+def test_trimmed_steps_of_the_job_decide_whether_the_cursor_is_adopted(tmp_path, size):
+    own = feed_rows(JobModel("job"), [2])
+    directories = [feed_rows(own.fork_history(2), [2] * 12).write_directory(tmp_path / "other")]
+    feed_rows(own, [size] * 9).write_index(tmp_path / "own")
+    own.first_step = 9
+    if size != 2:
+        check_refusal(own, directories, "12 steps from 2 to 13 may repeat data")
+    run_carry_over(own, directories, submitted_ranges=None if size == 2 else NO_STEPS)
+    assert own.get_producer("feed").cursor == ("26" if size == 2 else "29")
+    assert finish_feed(own) == list(range(ROW_COUNT))
+
+
+def test_trimmed_abandoned_log_is_refused_if_it_lacks_the_cursor_to_compare(tmp_path):
+    own = feed_rows(JobModel("job"), [2])
+    other = feed_rows(own.fork_history(2), [2] * 12)
+    other.first_step = 9
+    check_refusal(feed_rows(own, [20]), [other.write_directory(tmp_path / "other")], "may repeat data")

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from livestage.protocol.api import RollbackRequest
+from livestage.protocol.api import ProducerResponse, RollbackRequest
 from livestage.protocol.records import Rollback
 from livestage.protocol.replication import TrimRequest, TrimResponse
 from livestage.protocol.status import StorageStatus
@@ -66,3 +66,30 @@ def test_peers_copy_a_newer_base_once_they_run_and_have_the_space() -> None:
         leader.process.machine.context.storage = StorageStatus(free_bytes=1 << 30)
         wait_until(simulation, lambda: LogReader(leader.disk).first_step == 9)
         assert all(node.disk.read("log/base.safetensors") == snapshot for node in cluster.coordinators)
+
+
+def test_cursor_outlasts_the_trim_of_its_batch_and_a_restart_of_all_coordinators() -> None:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        cluster, steps = simulation.cluster, list[int]()
+        simulation.batches.record_submission("other", 1, b"batch")
+        cluster.get_leader().process.machine.submit_batch("other", 1, b"batch", 1, steps.append, cursor="a")
+        wait_until(simulation, lambda: steps)
+        step = steps[0] + 8 + simulation.settings.trim_margin_steps
+        wait_until(simulation, lambda: simulation.history.head > step, 120)
+        stop_feed(simulation)
+        header = msgspec.json.encode({"__metadata__": {"step": str(step)}})
+        leader = cluster.get_leader()
+        assert request_trim(simulation, leader, step).refusal is None
+        write_file_atomically(
+            leader.disk, "log/base.safetensors", [len(header).to_bytes(8, "little"), header]
+        )
+        call_method(simulation, "trim_log")
+        wait_until(
+            simulation, lambda: all(LogReader(n.disk).first_step > steps[0] for n in cluster.coordinators)
+        )
+        for operation in (cluster.kill_node, cluster.start_node):
+            for node in cluster.coordinators:
+                operation(node)
+        wait_until(simulation, cluster.get_leader)
+        assert call_method(simulation, "get_producer", "other") == ProducerResponse(1, "a")
