@@ -50,6 +50,7 @@ class FakeClient(FakeCluster):
                 revision=len(self._manifests),
                 fingerprint={MODEL_CODE_PROBE: code_digest or compute_code_digest(OffsetModel)},
                 legacy_revision=msgspec.UNSET,
+                batch_revision=msgspec.UNSET,
                 initial_snapshot_digests=(),
                 initial_snapshot_step=msgspec.UNSET,
             )

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from livestage.coordinator.leader.compute_upgrade import MAX_RETRY_INTERVAL_S
 from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
-from livestage.protocol.revisions import apply_revision, describe_changes
+from livestage.protocol.revisions import apply_revision, describe_changes, get_batch_revision
 from livestage.protocol.status import HaltReason
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
@@ -38,6 +38,7 @@ def test_revision_precedes_the_first_step_and_records_the_hash_seed_of_the_worke
         initial = simulation.cluster.manifest
         revised = apply_revision(initial, get_last_revision(simulation))
         assert (revised.revision, revised.legacy_revision) == (1, LegacyRevision(0, {}))
+        assert get_batch_revision(revised) == 0 == get_batch_revision(replace(revised, legacy_revision=UNSET))
         assert describe_changes(initial, revised) == [
             f"config.compute_version: null -> {COMPUTE_VERSION}",
             "config.uses_import_seeds: null -> true",  # The manifest is like those of version 0.1.

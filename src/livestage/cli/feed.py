@@ -22,6 +22,7 @@ from livestage.feed.schema import Schema
 from livestage.protocol.api import PRODUCER_PATTERN, ProducerResponse
 from livestage.protocol.batches import decode_batch, encode_batch, read_cursor, validate_batch
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.revisions import get_batch_revision
 
 if TYPE_CHECKING:
     from livestage.client.client import Client
@@ -163,13 +164,6 @@ def iterate_cursors(client: "Client", producer: str) -> Iterator[str]:
                 if record.batch.producer == producer and (cursor := read_cursor(batch)):
                     yield cursor
             step += len(entries)
-
-
-def has_model_update(manifest: "JobManifest") -> bool:
-    """The revision of an upgrade changes no batch."""
-    legacy = manifest.legacy_revision
-    is_upgrade = legacy is not msgspec.UNSET and not legacy.options_patch
-    return (manifest.revision or 0) > is_upgrade
 
 
 def select_proposer(batcher: "Batcher", stated: Schema, job: "JobConfig") -> "SeriesProposer | None":
@@ -345,7 +339,7 @@ def feed_batches(
                     marker_path.touch()
             opened_source = open_source(path, stated_schema, batcher.notices, proposer)
             batches = FixedBatches(opened_source, batcher, train_fraction)
-            is_updated = client is not None and (len(paths) > 1 or has_model_update(manifest))
+            is_updated = client is not None and (len(paths) > 1 or get_batch_revision(manifest) > 0)
             stop = migrate_steps(batches, submitter, paths, stated_ranges, is_updated)
             feed_steps(batches, submitter, steps, tracker.describe_model if client else str, stop)
         else:
