@@ -183,6 +183,61 @@ def test_branch_on_a_new_shape_halts(name):
         pipeline.run_step(create_batch(9))
 
 
+class FrozenStartModel(FunctionModel):
+    def build_unsplit(self):
+        module = super().build_unsplit()
+        module[0].requires_grad_(False)
+        return module
+
+
+class TimeMajorModel(FunctionModel):
+    class Input(nn.Linear):
+        def forward(self, values):
+            return super().forward(values).transpose(0, 1)
+
+    class Layer(FunctionLayer):
+        def forward(self, values):
+            return super().forward(values.transpose(0, 1))
+
+    def build_unsplit(self):
+        layer = self.Layer(self.name, self.min_length)
+        return nn.Sequential(self.Input(WIDTH, WIDTH), layer, nn.Linear(WIDTH, 1))
+
+
+UNTRACKED_ROWS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the audit expects the rows in the first dimension"
+)
+
+
+@pytest.mark.parametrize("model", [FrozenStartModel, pytest.param(TimeMajorModel, marks=UNTRACKED_ROWS)])
+def test_branch_on_a_new_shape_halts_with_another_input(model):
+    pipeline = start_pipeline(create_job(model, name="mean", min_length=9))
+    with pytest.raises(InvalidInputError, match="rule 'rows'"):
+        pipeline.run_step(create_batch(9))
+
+
+class PositionModel(FunctionModel):
+    """The second stage also gets learned positions, which have no rows."""
+
+    class Input(nn.Embedding):
+        def forward(self, values):
+            return values * self.weight[0], super().forward(torch.arange(values.shape[1]))
+
+    class Layer(nn.Linear):
+        def forward(self, arguments):
+            values, positions = arguments
+            return super().forward((values + positions).cumsum(1))
+
+    def build_unsplit(self):
+        return nn.Sequential(self.Input(9, WIDTH), self.Layer(WIDTH, WIDTH), nn.Linear(WIDTH, 1))
+
+
+def test_length_that_equals_the_row_count_halts_no_step(tmp_path):
+    pipeline = start_pipeline(create_job(PositionModel))
+    assert pipeline.job.microbatch_count == 4
+    assert_equals_unsplit(pipeline, [create_batch(ROW_COUNT // 4)], tmp_path)
+
+
 class LayerNormOverRows(nn.Module):
     def forward(self, values):
         return functional.layer_norm(values, values.shape)

@@ -257,6 +257,15 @@ def test_buffer_that_only_a_later_batch_changes_is_refused(action, rows):
         pipeline.run_step(batch)
 
 
+@pytest.mark.parametrize("action", ["count_calls", "set_flag", "count_and_average"])
+def test_legacy_step_counts_the_rare_calls_of_all_shards(tmp_path, action):
+    job = create_job(Stateful, action=action, threshold=TRIGGER_VALUE)
+    pipeline, batch = LocalPipeline(replace(job, microbatch_count=3, compute_version=2)), create_batch(0, 9)
+    batch["features"][-1, 0, 0] = TRIGGER_VALUE
+    pipeline.run_step(batch)
+    assert pipeline.load_weights(tmp_path)["0.total"].item() == 1
+
+
 def test_rare_sum_that_a_snapshot_has_changed_is_refused(tmp_path):
     job = create_job(AuditedStateful, action="sum_rows", threshold=TRIGGER_VALUE)
     weights = LocalPipeline(job).load_weights(tmp_path)
