@@ -1,4 +1,4 @@
-"""A producer's certificate is enough to resume `feed --steps`."""
+"""A producer's certificate is enough to resume a feed, unless that needs the job's log."""
 
 import pytest
 from msgspec.structs import replace
@@ -38,3 +38,20 @@ def test_producer_resumes_steps_after_an_update_without_its_state_directory(tmp_
         )
         feed_steps(4, 2, "new")
         assert cluster.client.get_status().head == 4
+
+
+def test_stream_without_its_state_file_asks_for_an_operator_certificate_once(tmp_path):
+    (source := tmp_path / "spool").mkdir()
+    job = replace(create_job(), model=f"{__name__}:RowRegressor")
+    with LocalCluster(tmp_path / "cluster", job, 2) as cluster:
+        config_path = add_operator(cluster, "feed", "producers")
+        for index in range(20):
+            (source / f"{index}.csv").write_text(f"value\n{index}\n{index}.5\n")
+        command = ["feed", source, "--wait", "--rows-per-batch", 2, "--state-directory"]
+        run_command(*command, tmp_path / "lost", "--config", config_path)
+        result = run_command(*command, tmp_path / "new", "--config", config_path, exit_code=1)
+        assert "Run the feed once with an operator's" in result.stderr
+        run_command(*command, tmp_path / "new", cluster=cluster)
+        (source / "0.csv").write_text("value\n0\n0.5\n20\n21\n")
+        run_command(*command, tmp_path / "new", "--config", config_path)
+        assert cluster.client.get_status().head == 21

@@ -9,12 +9,13 @@ import pytest
 from livestage.client.errors import ConflictError
 from livestage.feed import series_stream
 from livestage.feed.csv_reader.reader import CsvReader
+from livestage.feed.schema import Role, SchemaError
 from livestage.feed.source import SourceChangedError
 from livestage.feed.state import FeedState
 from livestage.forecasting import batcher
 from livestage.protocol.batches import MAX_CURSOR_BYTES, read_cursor
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from tests.feed.receivers import HEADER, JOB, CrashError, append_text, feed_source, format_rows
+from tests.feed.receivers import HEADER, JOB, CrashError, ValueModel, append_text, feed_source, format_rows
 from tests.feed.trials import wait_for_stable_signatures
 
 
@@ -254,3 +255,75 @@ def test_successor_receives_the_rows_that_its_predecessor_did_not_acknowledge(
         assert trial.list_indices() == list(range(20))
         if change == "lost_state":
             shutil.rmtree(tmp_path / "successor")
+
+
+def test_positions_are_those_up_to_the_resumed_cursor_while_another_feed_submits(trial, tmp_path):
+    paths = [trial.write_rows(f"{index}.csv", index, index + 1) for index in range(40)]
+    trial.run_feed()
+    append_text(paths[0], format_rows(40, 41))
+    iterate_cursors = trial.cluster.iterate_cursors
+
+    def iterate_after_other_feed():
+        feed_source(trial.spool, trial.cluster, trial.state_path.parent, rows_per_batch=1)
+        return iterate_cursors()
+
+    trial.cluster.iterate_cursors = iterate_after_other_feed
+    feed_source(trial.spool, trial.cluster, tmp_path / "other", rows_per_batch=1)
+    assert trial.list_indices() == list(range(41))
+
+
+def test_files_that_the_refusal_names_continue_after_positions_are_forgotten(trial):
+    paths = [trial.write_rows(f"{index}.csv", index, index + 1) for index in range(20)]
+    trial.run_feed()
+    trial.state_path.unlink()
+    trial.cluster.trimmed_count = 20
+    names = ", ".join(path.name for path in paths[4:])
+    with pytest.raises(SourceChangedError, match=rf"except the last 16 \(read as {names}\)"):
+        trial.run_feed()
+    for path in paths[:4]:
+        path.unlink()
+    append_text(paths[4], format_rows(20, 22))
+    trial.run_feed(should_forget=True)
+    assert trial.list_indices() == list(range(22))
+
+
+def format_codes(start, stop, code):
+    return "".join(f"{1000 + index},{code}\n" for index in range(start, stop))
+
+
+def test_column_becomes_text_after_a_rotation_and_in_the_rows_that_await_a_batch(trial, monkeypatch):
+    codes, build_batch = [], ValueModel.build_batch
+
+    def record_codes(model, frame):
+        codes.extend(frame["code"])
+        return build_batch(model, frame)
+
+    monkeypatch.setattr(ValueModel, "build_batch", record_codes)
+    (path := trial.spool / "a.csv").write_text("value,code\n" + format_codes(0, 6, "07"))
+    trial.run_feed(rows_per_batch=4)
+    append_text(path, format_codes(6, 9, "8a"))
+    with pytest.raises(SchemaError, match='code = "text"'):
+        trial.run_feed(rows_per_batch=4)
+    path.rename(trial.spool / "a.csv.1")
+    path.write_text("value,code\n" + format_codes(9, 12, "9"))
+    trial.run_feed(rows_per_batch=4, columns={"code": Role.TEXT})
+    assert trial.list_indices() == list(range(12))
+    assert codes == [7.0] * 4 + ["07"] * 2 + ["8a"] * 3 + ["9"] * 3
+
+
+def test_moved_file_is_recognized_after_a_lost_state_file_although_its_text_now_looks_numeric(trial):
+    (trial.spool / "a.csv").write_text("value,code\n" + format_codes(0, 3, "7a"))
+    (trial.spool / "b.csv").write_text("value,code\n" + format_codes(3, 6, "8"))
+    trial.run_feed()
+    (trial.spool / "a.csv").unlink()
+    (trial.spool / "b.csv").rename(trial.spool / "zold" / "b.csv")
+    trial.state_path.unlink()
+    trial.run_feed()
+    assert trial.list_indices() == list(range(6))
+
+
+def test_text_with_more_digits_than_a_float_holds_distinguishes_files(trial):
+    for name, code in (("a.csv", 2**53), ("b.csv", 2**53 + 1)):
+        (trial.spool / name).write_text("value,code\n" + format_codes(0, 2, code))
+    trial.run_feed(columns={"code": Role.TEXT})
+    assert trial.list_indices() == [0, 1, 0, 1]

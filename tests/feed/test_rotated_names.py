@@ -194,3 +194,34 @@ def test_columns_keep_the_order_of_the_first_file_across_restarts(tmp_path, monk
         write_table(spool / f"{index}.csv", "drops,load" if index else "load,drops", rows)
         feed_source(spool, cluster, tmp_path / "state")
     assert cluster.list_values() == list(range(24))
+
+
+def rotate_parts(spool, part_name, part_count):
+    """As logrotate does with `rotate part_count`."""
+    paths = [spool / "a.csv", *(spool / part_name.format(index + 1) for index in range(part_count))]
+    for index in reversed(range(part_count)):
+        if paths[index].exists():
+            paths[index].replace(paths[index + 1])
+
+
+@pytest.mark.parametrize("part_name", ["a.csv.{}", "a.{}.csv", "zold/a.csv.{}"])
+@pytest.mark.parametrize("rotations_per_run", [1, 2, 3, 4])
+def test_parts_take_the_names_of_fed_ones_that_the_rotation_has_deleted(trial, part_name, rotations_per_run):
+    for index in range(13):
+        rotate_parts(trial.spool, part_name, 4)
+        trial.write_rows("a.csv", 3 * index, 3 * index + 3)
+        if not index % rotations_per_run:
+            trial.run_feed()
+    assert trial.list_indices() == list(range(39))
+
+
+@pytest.mark.parametrize("edited_name", ["a.csv", "a.csv.1"])
+def test_rotation_does_not_explain_the_edited_first_row_of_the_newest_fed_file(trial, edited_name):
+    for index, name in enumerate(["a.csv.2", "a.csv.1", "a.csv"]):
+        trial.write_rows(name, 3 * index, 3 * index + 3)
+    trial.run_feed()
+    rotate_parts(trial.spool, "a.csv.{}", 2)
+    (trial.spool / "a.csv.1").unlink()
+    trial.write_rows(edited_name, 7, 9)
+    with pytest.raises(SourceChangedError, match=f"{edited_name} does not start with the 3 rows"):
+        trial.run_feed()

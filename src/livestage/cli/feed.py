@@ -153,7 +153,7 @@ def iterate_cursors(client: "Client", producer: str) -> Iterator[str]:
     """Yield the producer's cursors in the job's log, which only an operator's certificate may read."""
     from livestage.client.errors import AccessDeniedError
 
-    with contextlib.suppress(AccessDeniedError):
+    try:
         step, status = client.get_log_info().first_step, client.get_status()
         if status.tail > status.head:
             print_notice(f"waiting for step {status.tail} to commit")
@@ -163,6 +163,8 @@ def iterate_cursors(client: "Client", producer: str) -> Iterator[str]:
                 if record.batch.producer == producer and (cursor := read_cursor(batch)):
                     yield cursor
             step += len(entries)
+    except AccessDeniedError:
+        print_notice("this certificate may not read the job's log. Run the feed once with an operator's")
 
 
 def has_model_update(manifest: "JobManifest") -> bool:

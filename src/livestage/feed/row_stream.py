@@ -44,21 +44,22 @@ class RowStream(Stream):
         self._table = table = self._load_table(cursor)
         read = self._read_positions = dict(table.positions)
         for chunk_id, chunk in self._state.read_chunks():
+            count = chunk.count_rows_before(read.get(chunk.partition, Position()))
             if not len(chunk):
                 self._declare_partition(chunk)
-            elif (count := chunk.count_rows_before(read.get(chunk.partition, Position()))) in (
-                None,
-                len(chunk),
-            ):
+            elif count is None or count == len(chunk):
                 self._state.delete_chunks([chunk_id])
             else:
-                self._queue.append((chunk_id, chunk.slice_rows(count or 0)))
+                self._queue.append((chunk_id, chunk.slice_rows(count)))
                 self._advance_position(chunk)
         if partitions := {chunk.partition for _, chunk in self._queue}:
             statuses = self._source.check_partitions(table.positions, read)
             if row_count := self._rewind_partitions(self._select_discarded(partitions, statuses)):
                 self._notices.report_once(f"discarded {row_count} rows of removed files")
-            self._rewind_partitions({key for key in partitions if not statuses.get(key, True)})
+            is_same_schema = self._state.properties.schema == self._source.schema
+            self._rewind_partitions(
+                {key for key, is_equal in statuses.items() if not (is_equal and is_same_schema)}
+            )
         self._queued_count = sum(len(chunk) for _, chunk in self._queue)
         self._submit_queue()
 
@@ -68,21 +69,19 @@ class RowStream(Stream):
         stored, recent = list(state.read_positions(progress.last_sequence)), list(cursor.recent.items())
         if (table := PositionTable(stored + recent, cursor.recent)).digest == cursor.digest:
             return table
-        known = dict(stored)
-        if PositionTable(recent).digest != cursor.digest:
+        if (table := PositionTable(recent, cursor.recent)).digest != cursor.digest:
             self._notices.report_once("the state file lacks positions, which are now read from the job's log")
-            for earlier in self._options.iterate_cursors():
+            known = dict(stored)
+            for earlier in itertools.takewhile(lambda item: item != text, self._options.iterate_cursors()):
                 known |= decode_cursor(earlier, RowsCursor, progress.producer).recent
-        for items in (recent, [*known.items(), *recent]):
-            if (table := PositionTable(items, cursor.recent)).digest == cursor.digest:
-                break
-        else:
-            if not self._options.should_forget_positions:
-                raise SourceChangedError(
-                    f"{state.path} and the job's log lack the positions in some files that were fed",
-                    "Restore the newest copy of that file. Otherwise move away all files that were fed to "
-                    "their end, and pass --forget-positions",
-                )
+            table = PositionTable([*known.items(), *recent], cursor.recent)
+        if table.digest != cursor.digest and not self._options.should_forget_positions:
+            names = ", ".join(dict.fromkeys(position.name for _, position in recent))
+            raise SourceChangedError(
+                f"{state.path} and the readable cursors lack the positions in some files that were fed",
+                "Restore the newest copy of that file. Otherwise move away each file from which any row was "
+                f"fed, except the last {len(recent)} (read as {names}), and pass --forget-positions",
+            )
         state.replace_positions(progress.last_sequence, table.positions)
         return table
 

@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from livestage.feed.files.access import Signature
+from livestage.feed.files.access import ListedFile, Signature
 from livestage.feed.files.names import Rotations, get_unrotated_base, remove_compression_suffix
 from livestage.feed.source import Position, SourceChangedError
 
@@ -112,7 +112,7 @@ class Identifier:
         self,
         index: FileIndex,
         positions: Mapping[str, Position],
-        names: Collection[str],
+        files: Mapping[str, ListedFile],
         declarations: Declarations,
         rules: Rules,
         report: Callable[[str], None],
@@ -132,8 +132,9 @@ class Identifier:
         self._earlier_names: dict[str, list[str]] = {}
         for name, record in self._records.items():
             self._earlier_names.setdefault(record.partition, []).append(name)
-        self._names = names
-        self.rotations = Rotations([*names, *self._records])
+        self._files, self._recency = files, {partition: index for index, partition in enumerate(positions)}
+        self.rotations = Rotations([*files, *self._records])
+        self.groups = self.rotations.sort_names(files)
         self._holders: dict[str, list[str]] = {}
         self._partitions: dict[tuple[str, str], dict[str, None]] = defaultdict(dict)
         """By key, and by the current name of a file that can continue them. That is empty for any file."""
@@ -319,7 +320,7 @@ class Identifier:
         if self._heads.get(partition) != 0 or self._is_related(name, partition):
             return True
         # A renaming keeps the time of a file that has not grown, except in a mirror that shifts all names.
-        is_renamed = self._has_time(probe, partition) or any(map(self._names.__contains__, earlier_names))
+        is_renamed = self._has_time(probe, partition) or any(map(self._files.__contains__, earlier_names))
         has_grown = probe.end is None or probe.end.offset > offset
         return bool(earlier_names) and holders[0] == name and (has_grown or is_renamed)
 
@@ -351,8 +352,18 @@ class Identifier:
             record = self._records.get(earlier_name)
             is_fed = record is not None and record.partition in self._positions
             if record and is_fed and record.partition not in self._holders and not record.is_link:
-                return record.partition
+                return None if self._is_rotated_out(record.partition, name) else record.partition
         return None
+
+    def _is_rotated_out(self, partition: str, name: str) -> bool:
+        """Whether a rotation has moved rows that were read after `partition` to an older part than `name`."""
+        names = self.groups[self.rotations.get_current_name(name)]
+        older_names = set(names[: names.index(name)])
+        return any(
+            older_names.intersection(self._holders.get(other, ())).difference(earlier_names)
+            for other, earlier_names in self._earlier_names.items()
+            if self._recency.get(other, -1) > self._recency[partition]
+        )
 
     def _describe_rows(self, partition: str) -> str:
         row_count, _, name = self._positions[partition]

@@ -77,8 +77,7 @@ class Scan:
         rules = identity.Rules(options.is_strict(), source.schema.identity == "path", options.should_follow)
         index, declarations = history.index, history.declarations
         self._identifier = identity.Identifier(index, positions, files, declarations, rules, report)
-        self._rotations = self._identifier.rotations
-        self._groups = self._rotations.sort_names(files)
+        self._rotations, self._groups = self._identifier.rotations, self._identifier.groups
         self._headers: dict[str, tuple[str, ...] | None] = {}
         self._default_headers: dict[str, tuple[str, ...] | None] = {}
         self._probes: dict[str, Probe] = {}

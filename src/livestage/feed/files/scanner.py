@@ -1,6 +1,6 @@
 """Turns the bytes of one file into chunks whose positions have a chained digest of the rows.
 
-The digest covers the typed values, so a file that is saved in another notation keeps it. It is stored in
+The digest covers the typed values, so another notation or `--text-column` keeps it. It is stored in
 cursors: a change of `list_row_values` or of the hash needs a migration.
 """
 
@@ -26,16 +26,18 @@ TAIL_BYTES = 4096
 
 
 def list_row_values(rows: Rows) -> list[bytes]:
-    """Return each row's values as bytes, in the order of the columns' names."""
+    """Return each row's values as bytes, by column name. Plain numbers in text count as numbers."""
     numbers = [] if rows.times is None else [rows.times]
     texts = []
     for name in sorted(rows.table.column_names):
-        column = rows.table[name].combine_chunks()
+        column, text = rows.table[name].combine_chunks(), b""
         if pa.types.is_string(column.type):
-            texts.append(column.cast(pa.binary()))
-        else:
-            column = column.cast(pa.int64()) if pa.types.is_timestamp(column.type) else column
-            numbers.append(column.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
+            is_number = pc.match_substring_regex(column, r"^-?[0-9]{1,15}(\.[0-9]+)?$")
+            text = pc.if_else(is_number, "", column).cast(pa.binary())
+            column = pc.if_else(is_number, column, None)
+        column = column.cast(pa.int64()) if pa.types.is_timestamp(column.type) else column
+        numbers.append(column.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
+        texts.append(text)
     matrix = np.column_stack([*numbers, np.zeros(len(rows))]).astype("<f8")
     matrix[np.isnan(matrix)] = np.nan  # NaN has many encodings.
     packed = pa.Array.from_buffers(pa.binary(matrix[0].nbytes), len(rows), [None, pa.py_buffer(matrix)])
