@@ -381,12 +381,19 @@ def test_edit_in_the_middle_of_a_growing_file_is_found_by_the_deferred_verificat
 @pytest.mark.parametrize(
     ("option", "expected"), [("new_files", [*range(10), *range(12)]), ("continued_files", list(range(12)))]
 )
-def test_unrelated_file_with_the_rows_of_a_removed_one_needs_a_declaration(trial, option, expected):
+@pytest.mark.parametrize("is_removal_seen", [False, True])
+def test_unrelated_file_with_the_rows_of_a_removed_one_needs_a_declaration(
+    trial, option, expected, is_removal_seen
+):
     path = trial.write_rows("port1.csv", 0, 10)
+    os.utime(path, (0, 1))
     trial.run_feed()
-    path.unlink()
-    trial.run_feed()
-    trial.write_rows("port2.csv", 0, 12)
+    if is_removal_seen:
+        path.unlink()
+        trial.run_feed()
+        trial.write_rows("port2.csv", 0, 12)
+    else:
+        replace_file(path, HEADER + format_rows(0, 12), "port2.csv")
     with pytest.raises(SourceChangedError, match=r"port2\.csv starts with the 10 rows .* from port1"):
         trial.run_feed()
     trial.run_feed(**{option: ["port2.csv"]})
@@ -397,15 +404,21 @@ def test_unrelated_file_with_the_rows_of_a_removed_one_needs_a_declaration(trial
 @pytest.mark.parametrize(
     ("identity", "expected"), [("content", range(12)), ("path", [*range(10), *range(12)])]
 )
-def test_file_that_replaces_one_with_its_rows_is_a_renaming_unless_the_path_identifies(
-    trial, identity, expected
-):
+def test_renamed_file_that_has_grown_is_continued_unless_the_path_identifies(trial, identity, expected):
     path = trial.write_rows("port1.csv", 0, 10)
     trial.run_feed()
-    replace_file(path, HEADER + format_rows(0, 12), "port2.csv")
+    append_text(path.rename(trial.spool / "port2.csv"), format_rows(10, 12))
     notices = trial.run_feed(identity=identity)
     assert any("is read as that file" in notice for notice in notices) == (identity == "content")
     assert trial.list_indices() == list(expected)
+
+
+def test_equal_file_with_the_inode_but_not_the_time_of_a_removed_one_needs_a_declaration(trial):
+    os.utime(path := trial.write_rows("port1.csv", 0, 10), (0, 1))
+    trial.run_feed()
+    path.rename(trial.spool / "port2.csv").touch()
+    with pytest.raises(SourceChangedError, match=r"--new-file port2\.csv"):
+        trial.run_feed()
 
 
 @pytest.mark.parametrize("options", [{"identity": "path"}, {"new_files": ["*"]}])
@@ -433,13 +446,29 @@ def test_declared_copy_stays_a_copy(trial):
     assert trial.list_indices() == list(range(12))
 
 
-def test_file_with_another_first_row_beside_an_intact_file_is_new(trial):
-    """Rows have no key, so two files may overlap. The manual states this limit."""
+@pytest.mark.parametrize(("start", "stop"), [(10, 500), (400, 510), (497, 500), (70, 100)])
+def test_part_that_starts_with_rows_of_its_intact_current_file_is_refused(trial, start, stop):
+    trial.write_rows("a.csv", 0, 500)
+    trial.run_feed(rows_per_batch=10)
+    trial.write_rows("a.csv.1", start, stop)
+    with pytest.raises(SourceChangedError, match=r"a\.csv\.1 starts with rows that were fed"):
+        trial.run_feed(rows_per_batch=10)
+    trial.write_rows("a.csv.1", 500, 510)
+    trial.write_rows("a.csv.2", 10, 20)
+    trial.run_feed(rows_per_batch=10, new_files=["a.csv.2"])
+    assert trial.list_indices() == [*range(500), *range(10, 20), *range(500, 510)]
+
+
+def test_file_without_a_header_takes_that_of_an_unrelated_file_only_after_a_declaration(trial):
     trial.write_rows("a.csv", 0, 10)
     trial.run_feed()
-    trial.write_rows("a.csv.1", 5, 12)
+    (path := trial.spool / "b.csv").write_text(format_rows(10, 20))
+    with pytest.raises(SourceChangedError, match=r"b\.csv has no header"):
+        trial.run_feed()
+    trial.run_feed(new_files=["b.csv"])
+    append_text(path, format_rows(20, 22))
     trial.run_feed()
-    assert trial.list_indices() == [*range(10), *range(5, 12)]
+    assert trial.list_indices() == list(range(22))
 
 
 @pytest.mark.parametrize("is_compressed", [False, True])

@@ -223,3 +223,19 @@ def test_misread_times_are_read_again_and_no_row_is_repeated(trial, tmp_path, re
     new_dataset = feed_source(trial.spool, expected, job=JOB, **options)[0].dataset
     for item, other in zip(dataset.trainable_indices, new_dataset.trainable_indices, strict=True):
         assert dataset.get_series(item).values.tolist() == new_dataset.get_series(other).values.tolist()
+
+
+@pytest.mark.parametrize("name", ["a.csv", "zold/a.csv.1"])
+@pytest.mark.parametrize("release", RELEASES)
+def test_fed_file_that_returns_after_the_migration_is_refused(trial, release, name):
+    prepare_rows(trial, release)
+    text = (path := trial.spool / "a.csv").read_text()
+    path.unlink()
+    trial.run_feed()
+    (trial.spool / name).write_text(text)
+    with pytest.raises(SourceChangedError, match=f"{name} starts with rows that were fed"):
+        trial.run_feed()
+    (trial.spool / name).unlink()
+    write_row_log.append_rows(trial.spool / name, range(19, 25))
+    trial.run_feed()
+    assert trial.list_indices() == list(range(25))

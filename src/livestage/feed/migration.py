@@ -24,13 +24,13 @@ import numpy as np
 import pyarrow as pa
 from msgspec import structs
 
-from livestage.feed.batcher import SeriesBatcher, SeriesCursor
+from livestage.feed.batcher import Batcher, SeriesBatcher, SeriesCursor
 from livestage.feed.csv_reader.times import NUMERIC_FORMATS
 from livestage.feed.cursors import Cursor, PositionTable, WindowsCursor, encode_cursor
 from livestage.feed.files.access import ListedFile, list_files, open_file
 from livestage.feed.files.file_source import FileSource
 from livestage.feed.files.identity import create_partition, get_key
-from livestage.feed.files.names import Rotations, get_stem
+from livestage.feed.files.names import Rotations, get_stem, get_unrotated_base
 from livestage.feed.files.pipe_source import PipeSource
 from livestage.feed.files.scanner import FileScanner
 from livestage.feed.row_batcher import RowBatcher
@@ -187,23 +187,31 @@ class ChunkQueue:
 
 class Migration:
     def __init__(
-        self,
-        source: FileSource | PipeSource,
-        batcher: RowBatcher | SeriesBatcher,
-        submitter: Submitter,
-        state: FeedState,
+        self, source: FileSource | PipeSource, batcher: Batcher, submitter: Submitter, state: FeedState
     ) -> None:
-        self._source = source
-        self._batcher = batcher
-        self._submitter = submitter
-        self._state = state
+        assert isinstance(batcher, RowBatcher | SeriesBatcher)
+        self._source, self._batcher, self._submitter, self._state = source, batcher, submitter, state
         self._sequence = submitter.progress.last_sequence
         self._is_series = isinstance(batcher, SeriesBatcher)
-        self._table = PositionTable()
+        self._table, self._rotations = PositionTable(), Rotations(())
         self._removed_files: list[LoggedFile] = []
         self._has_misread_times = False
 
-    def run(self, log: ReadLog | None) -> str:
+    def find_cursor(self, state_paths: Sequence[tuple[Path, int | None]]) -> str | None:
+        """Return the cursor of a last batch that has none, or `None` for a new producer."""
+        sequence, properties = self._sequence, self._state.properties
+        if properties.base_cursor is not None and properties.base_cursor[0] == sequence:
+            return properties.base_cursor[1]
+        log = _find_read_log(state_paths, sequence)
+        is_new = not sequence and (properties.schema or not (log and log.is_complete and log.files))
+        return None if is_new else self._convert_log(log)
+
+    def is_absent_file(self, file: ListedFile) -> bool:
+        """Whether `file` starts like one that an earlier release fed, and that the migration did not find."""
+        starts = self._state.properties.absent_files.get(get_unrotated_base(file.name), ())
+        return any(self._has_values(LoggedFile("", *start), self._read_file(file)) for start in starts)
+
+    def _convert_log(self, log: ReadLog | None) -> str:
         """Return the cursor. The state changes only if it succeeds, and a crash only repeats it."""
         self._state.clear_progress()
         self._prepare_schema(log)
@@ -311,6 +319,12 @@ class Migration:
                 self._batcher.add_submitted_rows(self._convert_rows(rows), source.schema)
         else:
             self._store_unsubmitted_rows()
+            for file in (
+                item for item in self._removed_files if item.submitted_count or item.unsubmitted_rows
+            ):
+                count, checksums = max(file.position[3], file.position[7]) if file.position else (0, [])
+                starts = self._state.properties.absent_files.setdefault(get_unrotated_base(file.name), [])
+                starts.append((count, checksums, file.ranges[:1]))
 
     def _continue_pipe(self, source: PipeSource, logged: LoggedFile) -> None:
         def iterate_chunks() -> Iterator[Chunk]:
@@ -482,23 +496,6 @@ def _create_changed_error(name: str, logged: LoggedFile) -> SourceChangedError:
         f"Restore the file, or pass --continue-file {name} to skip that many rows, or --new-file {name} to "
         "feed all its rows",
     )
-
-
-def migrate_stream(
-    source: FileSource | PipeSource,
-    batcher: RowBatcher | SeriesBatcher,
-    submitter: Submitter,
-    state: FeedState,
-    state_paths: Sequence[tuple[Path, int | None]],
-) -> str | None:
-    """Return the cursor of a last batch that has none, or `None` for a new producer."""
-    sequence, base = submitter.progress.last_sequence, state.properties.base_cursor
-    if base is not None and base[0] == sequence:
-        return base[1]
-    log = _find_read_log(state_paths, sequence)
-    if not sequence and (state.properties.schema or not (log and log.is_complete and log.files)):
-        return None
-    return Migration(source, batcher, submitter, state).run(log)
 
 
 def _find_read_log(state_paths: Sequence[tuple[Path, int | None]], sequence: int) -> ReadLog | None:

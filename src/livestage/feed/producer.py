@@ -12,8 +12,7 @@ from livestage.feed.batcher import Batcher, SeriesBatcher
 from livestage.feed.files.access import escape_name
 from livestage.feed.files.csv_input import ReadOptions
 from livestage.feed.files.opening import create_source
-from livestage.feed.migration import migrate_stream
-from livestage.feed.row_batcher import RowBatcher
+from livestage.feed.migration import Migration
 from livestage.feed.row_stream import RowStream
 from livestage.feed.rows import RejectedRow, append_rejected_rows
 from livestage.feed.schema import Schema
@@ -45,7 +44,6 @@ def feed_stream(
     path: Path, batcher: Batcher, submitter: Submitter, state: FeedState, options: StreamOptions
 ) -> Stream:
     """Return when the source has ended."""
-    assert isinstance(batcher, RowBatcher | SeriesBatcher)
     stored, records = state.properties.schema, state.index.records
     schema = options.stated_schema if stored is None else merge_schemas(stored, options.stated_schema)
     if schema != stored:
@@ -58,8 +56,9 @@ def feed_stream(
     on_rejected = _create_rejection_writer(rejected_path) if rejected_path else None
     reading = options.reading._replace(is_schema_proposed=schema == stored, on_rejected=on_rejected)
     source = create_source(path, schema, batcher.notices, reading._replace(is_stream=True), state.index)
-    paths = options.state_paths
-    cursor = submitter.resumed_cursor or migrate_stream(source, batcher, submitter, state, paths)
+    migration = Migration(source, batcher, submitter, state)
+    cursor = submitter.resumed_cursor or migration.find_cursor(options.state_paths)
+    source.is_fed_earlier = migration.is_absent_file
     stream = create_stream(source, batcher, submitter, state, options.resume)
     stream.run(cursor)
     return stream
@@ -69,10 +68,8 @@ def create_stream(
     source: Source, batcher: Batcher, submitter: Submitter, state: FeedState, options: ResumeOptions
 ) -> Stream:
     """`source` may be any implementation. Pass `submitter.resumed_cursor` to the result's `run`."""
-    if isinstance(batcher, SeriesBatcher):
-        return SeriesStream(source, batcher, submitter, state, options)
-    assert isinstance(batcher, RowBatcher)
-    return RowStream(source, batcher, submitter, state, options)
+    stream_type = SeriesStream if isinstance(batcher, SeriesBatcher) else RowStream
+    return stream_type(source, batcher, submitter, state, options)
 
 
 def _create_rejection_writer(path: Path) -> Callable[[list[RejectedRow]], None]:

@@ -7,26 +7,16 @@ from functools import partial
 from livestage.feed.cursors import PositionTable, RowsCursor, decode_cursor
 from livestage.feed.model_updates import ModelCodeError
 from livestage.feed.row_batcher import RowBatcher
-from livestage.feed.source import Chunk, Position, Source, SourceChangedError
-from livestage.feed.state import FeedState
-from livestage.feed.stream import ResumeOptions, Stream
-from livestage.feed.submission import Submitter
+from livestage.feed.source import Chunk, Position, SourceChangedError
+from livestage.feed.stream import Stream
 from livestage.protocol.errors import InvalidInputError
 
 
 class RowStream(Stream):
     batcher: RowBatcher
 
-    def __init__(
-        self,
-        source: Source,
-        batcher: RowBatcher,
-        submitter: Submitter,
-        state: FeedState,
-        options: ResumeOptions,
-    ) -> None:
-        super().__init__(source, submitter, state, batcher.notices, options)
-        self.batcher = batcher
+    def __post_init__(self) -> None:
+        super().__post_init__()
         self._table = PositionTable()
         self._queue: deque[tuple[int, Chunk]] = deque()
         """The rows that no batch has, with the id of their stored chunk."""

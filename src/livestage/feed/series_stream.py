@@ -8,10 +8,8 @@ from collections.abc import Iterator
 from livestage.feed.batcher import BatchBuilder, SeriesBatcher, SeriesCursor
 from livestage.feed.cursors import WindowsCursor, decode_cursor
 from livestage.feed.model_updates import ModelCodeError
-from livestage.feed.source import Chunk, Source
-from livestage.feed.state import FeedState
-from livestage.feed.stream import ResumeOptions, Stream
-from livestage.feed.submission import Submitter
+from livestage.feed.source import Chunk
+from livestage.feed.stream import Stream
 from livestage.protocol.errors import InvalidInputError
 
 MIN_CHUNK_BYTES = 1 << 20
@@ -24,16 +22,8 @@ CHUNK_OVERHEAD_BYTES = 1 << 12
 class SeriesStream(Stream):
     batcher: SeriesBatcher
 
-    def __init__(
-        self,
-        source: Source,
-        batcher: SeriesBatcher,
-        submitter: Submitter,
-        state: FeedState,
-        options: ResumeOptions,
-    ) -> None:
-        super().__init__(source, submitter, state, batcher.notices, options)
-        self.batcher = batcher
+    def __post_init__(self) -> None:
+        super().__post_init__()
         self._stored_chunks: list[tuple[int, str]] = []
         self._chunk_bytes = self._series_bytes = 0
         self._reported_row_count = 0

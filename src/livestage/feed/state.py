@@ -53,6 +53,8 @@ class Properties(Struct):
     """Removed ones whose stored rows gave no valid batch."""
     base_cursor: tuple[int, str] | None = None
     """The sequence number of the last batch of an earlier release, and the cursor that it lacks."""
+    absent_files: dict[str, list[tuple[int, list[int], list[tuple[int, bytes]]]]] = {}
+    """By base name, the first rows of those that it fed and the migration did not find, as it logged them."""
 
 
 class _StoredChunk(Struct, frozen=True):

@@ -5,10 +5,10 @@ A chunk is stored before any batch with its rows is submitted, so the deletion o
 
 import abc
 from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass
 from typing import NamedTuple, NoReturn
 
 from livestage.feed.batcher import Batcher
-from livestage.feed.notices import Notices
 from livestage.feed.source import Chunk, Position, Source
 from livestage.feed.state import FeedState
 from livestage.feed.submission import Submitter
@@ -22,17 +22,16 @@ class ResumeOptions(NamedTuple):
     """Yields the producer's cursors that the job's log still has, oldest first."""
 
 
+@dataclass
 class Stream(abc.ABC):
+    _source: Source
     batcher: Batcher
+    _submitter: Submitter
+    _state: FeedState
+    _options: ResumeOptions
 
-    def __init__(
-        self, source: Source, submitter: Submitter, state: FeedState, notices: Notices, options: ResumeOptions
-    ) -> None:
-        self._source = source
-        self._submitter = submitter
-        self._state = state
-        self._notices = notices
-        self._options = options
+    def __post_init__(self) -> None:
+        self._notices = self.batcher.notices
         self._read_positions: dict[str, Position] = {}
         """After the stored chunks, the most recently advanced last."""
 

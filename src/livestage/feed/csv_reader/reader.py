@@ -49,7 +49,7 @@ class CsvReader:
         self._on_rejected = on_rejected
         self.header: tuple[str, ...] | None = None
         """The titles of the current table."""
-        self._delimiter = ""
+        self._delimiter, self.has_header = "", False
         self._text, self._line_count = "", 0
         """What is decoded and not yet converted, and the number of lines before it."""
         self._layouts = list(map(schema.resolve_layout, schema.layouts))
@@ -120,7 +120,7 @@ class CsvReader:
             message = f"the data starts at line {line_count + 1}"
             self._notices.report_once(f"{self._source_name}: {message}", message)
         self._text, self._line_count = self._text.split("\n", line_count)[-1], line_count
-        self._delimiter, self.header = str(layout.delimiter), titles
+        self._delimiter, self.header, self.has_header = str(layout.delimiter), titles, line_count > 0
 
     def _find_start(
         self, layout: Layout, records: Records, is_complete: bool

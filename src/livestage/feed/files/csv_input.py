@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from livestage.feed.csv_reader.reader import CsvReader
+from livestage.feed.files.access import ListedFile
 from livestage.feed.files.identity import Declarations
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.proposal import SampleFile, SeriesProposer, propose_schema
@@ -34,6 +35,7 @@ class CsvInput:
         self.notices = notices
         self.options = options
         self.is_schema_proposed = options.is_schema_proposed
+        self.is_fed_earlier: Callable[[ListedFile], bool] = lambda _: False
 
     def extend_schema(self, files: Sequence[SampleFile], can_wait: bool) -> bool:
         """Return `False` if the schema needs more rows, and `can_wait`."""

@@ -52,6 +52,7 @@ class FileRecord(Struct, frozen=True, array_like=True):
 
     partition: str
     modification_time_ns: int
+    inode: int
     header: tuple[str, ...] | None
     is_link: bool
     end: Position | None = None
@@ -128,7 +129,7 @@ class Identifier:
         """The index was lost, or is older than these."""
         for partition, position in positions.items():
             if partition in self._unseen_partitions:
-                self._records[position.name] = FileRecord(partition, 0, None, False)
+                self._records[position.name] = FileRecord(partition, 0, 0, None, False)
         self._earlier_names: dict[str, list[str]] = {}
         for name, record in self._records.items():
             self._earlier_names.setdefault(record.partition, []).append(name)
@@ -204,6 +205,12 @@ class Identifier:
         candidates = (item for item in self._list_candidates(name, probe) if item not in self._holders)
         return next((item for item in candidates if self._had_partition(name, item)), None)
 
+    def find_unrotated_file(self, name: str) -> str | None:
+        """Return the current file of the new part `name` if it has its earlier rows, so was not rotated."""
+        record = self._records.get(current := self.rotations.get_current_name(name))
+        is_unrotated = record and current in self._holders.get(record.partition, ()) and name != current
+        return current if is_unrotated and self._rules.is_strict else None
+
     def identify_file(self, name: str, probe: Probe, is_start_of: Callable[[str], bool]) -> Decision:
         """`is_start_of` tells whether another file starts with all rows of this one."""
         if (match := self.find_match(name, probe)) is not None:
@@ -234,7 +241,8 @@ class Identifier:
         is_related, earlier_names = self._is_related(name, partition), self._earlier_names.get(partition, [])
         is_explained = bool(earlier_names) or partition in self._unseen_partitions
         if self._heads.get(partition) != 0:
-            is_explained |= is_related
+            is_explained = is_related or self._is_renamed(name, probe, partition)
+            is_explained |= partition in self._unseen_partitions
         elif not (self.rotations.is_rotated(name) or self._has_time(probe, partition)):
             is_explained &= not all(map(self.rotations.is_rotated, earlier_names))
         if self._rules.is_strict and not is_explained:
@@ -308,7 +316,7 @@ class Identifier:
         return is_decided and self._has_rows(probe, partition)
 
     def _fits_name(self, name: str, probe: Probe, partition: str) -> bool:
-        offset, _, last_name = self._positions[partition]
+        last_name = self._positions[partition].name
         earlier_names, holders = self._earlier_names.get(partition, []), self._holders.get(partition, [name])
         if self._rules.is_name_required:
             own_name = earlier_names[0] if len(earlier_names) == 1 else last_name
@@ -319,10 +327,18 @@ class Identifier:
             return is_same_stem or (holders[0] == name and self._is_related(name, partition))
         if self._heads.get(partition) != 0 or self._is_related(name, partition):
             return True
-        # A renaming keeps the time of a file that has not grown, except in a mirror that shifts all names.
-        is_renamed = self._has_time(probe, partition) or any(map(self._files.__contains__, earlier_names))
-        has_grown = probe.end is None or probe.end.offset > offset
-        return bool(earlier_names) and holders[0] == name and (has_grown or is_renamed)
+        is_renamed = self._has_grown(probe, partition) or self._is_renamed(name, probe, partition)
+        return bool(earlier_names) and holders[0] == name and is_renamed
+
+    def _is_renamed(self, name: str, probe: Probe, partition: str) -> bool:
+        """A renaming keeps the time, or the inode of a file that has grown. A mirror can shift all names."""
+        earlier_names = self._earlier_names.get(partition, [])
+        has_inode = any(self._records[n].inode == self._files[name].signature.inode for n in earlier_names)
+        is_kept = self._has_time(probe, partition) or (has_inode and self._has_grown(probe, partition))
+        return is_kept or any(map(self._files.__contains__, earlier_names))
+
+    def _has_grown(self, probe: Probe, partition: str) -> bool:
+        return probe.end is None or probe.end.offset > self._positions[partition].offset
 
     def _has_time(self, probe: Probe, partition: str) -> bool:
         records = (self._records[name] for name in self._earlier_names.get(partition, ()))

@@ -1,5 +1,7 @@
 """One pass over the listed files. It first probes the changed ones, and then reads them in order."""
 
+import glob
+import itertools
 import os
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
@@ -13,7 +15,7 @@ from livestage.feed.files.access import FileChangedError, ListedFile, ReadError,
 from livestage.feed.files.csv_input import CsvInput
 from livestage.feed.files.identity import Decision, Declarations, FileIndex, FileRecord, Probe, get_key
 from livestage.feed.files.names import Rotations, is_compressed, remove_compression_suffix
-from livestage.feed.files.scanner import FileScanner, skip_rows
+from livestage.feed.files.scanner import FileScanner, list_row_values, skip_rows
 from livestage.feed.proposer.proposal import SampleFile
 from livestage.feed.schema import SchemaError, UnknownHeaderError
 from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
@@ -170,7 +172,8 @@ class Scan:
             if not chunk.start.offset:
                 offsets = self._identifier.list_offsets(name, get_key(int(chunk.digests[0])))
                 digests.update(dict.fromkeys({*offsets, *self._offsets, extra_offset}) | {0: 0})
-                self._headers[name] = scanner.reader.header
+                is_known = scanner.reader.has_header or self._default_headers[name]
+                self._headers[name] = scanner.reader.header if is_known else None
                 self._time_table_names.update([name] * chunk.rows.is_time_table)
             for offset in digests:
                 if 0 < (row_count := offset - chunk.start.offset) <= len(chunk):
@@ -217,7 +220,8 @@ class Scan:
             if decision.skipped_count:
                 yield self._create_start_chunk(name, decision)
         scanner, start = item.scanner, self._positions.get(item.partition, Position())
-        record = FileRecord(item.partition, file.modification_time_ns, self._headers[name], file.is_link)
+        header, inode = self._headers[name], file.signature.inode
+        record = FileRecord(item.partition, file.modification_time_ns, inode, header, file.is_link)
         self._records[name], error = record, FileChangedError(f"{name} was rewritten while it was read")
         for chunk in skip_rows(self._iterate_chunks(name, item, start), start, error):
             if not item.partition.startswith(get_key(scanner.first_digest or 0)):
@@ -261,7 +265,25 @@ class Scan:
             other = self._probe_file(other_name, end.offset)
             return other is not None and other.digests[end.offset] == end.digest
 
-        return self._identifier.identify_file(name, probe, is_start_of)
+        decision = self._identifier.identify_file(name, probe, is_start_of)
+        is_new = decision.partition not in self._positions and not decision.skipped_count
+        if is_new and not self._history.declarations.is_new(name):
+            self._check_new_file(name, probe)
+        return decision
+
+    def _check_new_file(self, name: str, probe: Probe) -> None:
+        """Raise if a file whose start matches no partition may still be misread or repeated."""
+        remedy = f"or pass --new-file {glob.escape(name)}"
+        if self._headers[name] is None and any(self._headers.values()):
+            raise SourceChangedError(f"{name} has no header, unlike other files", f"Add it, {remedy}")
+        current = self._identifier.find_unrotated_file(name) if probe.head.offset == 2 else None
+        is_excerpt = current and next(self._iterate_row_pairs(name), ()) in self._iterate_row_pairs(current)
+        if is_excerpt or self._source.is_fed_earlier(self.files[name]):
+            raise SourceChangedError(f"{name} starts with rows that were fed", f"Delete them, {remedy}")
+
+    def _iterate_row_pairs(self, name: str) -> Iterator[tuple[bytes, bytes]]:
+        chunks = self._create_scanner(name, is_quiet=True).iterate_chunks(self.files[name])
+        return itertools.pairwise(row for chunk in chunks for row in list_row_values(chunk.rows))
 
     def _create_start_chunk(self, name: str, decision: Decision) -> Chunk:
         if (probe := self._probe_file(name, decision.skipped_count)) is None:
