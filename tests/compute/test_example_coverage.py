@@ -1,19 +1,15 @@
 """Differences from the unsplit model that neither the example batch nor the first steps show."""
 
-import contextlib
-
 import numpy as np
 import pytest
 import torch
 from torch import nn
 
-from livestage.compute.check.job_check import profile_job
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
+from tests.compute.split_jobs import BATCHES, create_job
 from tests.compute.test_training_loop_code import Base
-from tests.known_bugs.test_split_models import BATCHES, create_job
-from tests.known_bugs.triggers import parametrize_trigger
 
 
 class LayerSchedule(Base):
@@ -32,11 +28,9 @@ class LayerSchedule(Base):
         return torch.optim.lr_scheduler.LambdaLR(optimizer, schedules)
 
 
-@parametrize_trigger("`check` ends before the schedules differ")
-def test_late_schedule_by_position_trains_or_is_refused(tmp_path, has_trigger):
-    job = create_job(LayerSchedule, kind="position" if has_trigger else "name")
-    with contextlib.suppress(InvalidInputError) if has_trigger else contextlib.nullcontext():
-        assert_equals_unsplit(start_pipeline(job), BATCHES * 2, tmp_path)
+@pytest.mark.parametrize("kind", ["position", "name"])
+def test_late_schedule_by_position_trains_as_unsplit(tmp_path, kind):
+    assert_equals_unsplit(start_pipeline(create_job(LayerSchedule, kind=kind)), BATCHES * 2, tmp_path)
 
 
 class ImputingLayer(Dense):
@@ -74,12 +68,15 @@ def create_masked_batch(seed):
     return batch
 
 
-@parametrize_trigger("the example batch has no masked value")
+@pytest.mark.parametrize("is_example_masked", [False, True])
 @pytest.mark.parametrize("kind", ["weight", "imputation"])
-def test_effect_of_masked_values_causes_a_warning_or_trains(tmp_path, kind, has_trigger):
-    job = create_job(MaskedValues, 4, 2, kind=kind, is_example_masked=not has_trigger)
-    if profile_job(job).microbatch_effect is None:
-        assert_equals_unsplit(start_pipeline(job), [create_masked_batch(1)], tmp_path)
+def test_effect_of_masked_values_is_refused_with_shards(kind, is_example_masked):
+    job = create_job(MaskedValues, 4, 2, kind=kind, is_example_masked=is_example_masked)
+    message = (
+        "compute_loss_weight gives" if kind == "weight" else "sum in ImputingLayer.forward .* combines rows"
+    )
+    with pytest.raises(InvalidInputError, match=message):
+        start_pipeline(job).run_step(create_masked_batch(1))
 
 
 class OptimizerPair:
@@ -90,6 +87,10 @@ class OptimizerPair:
     def step(self):
         for optimizer in self.optimizers:
             optimizer.step()
+
+    def zero_grad(self):
+        for optimizer in self.optimizers:
+            optimizer.zero_grad()
 
 
 class HeadOptimizer(Base):
@@ -121,7 +122,8 @@ class ConditionalLoop(HeadOptimizer):
         return super().compute_loss(output, batch)
 
 
-@parametrize_trigger("a loop over any `param_groups` counts as one over all groups", raises=InvalidInputError)
-def test_loop_over_the_groups_of_the_head_optimizer_trains(tmp_path, has_trigger):
-    job = create_job(UnconditionalLoop if has_trigger else ConditionalLoop)
-    assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+@pytest.mark.parametrize("model", [UnconditionalLoop, ConditionalLoop])
+def test_loop_of_the_loss_over_the_groups_of_the_head_optimizer_halts(tmp_path, model):
+    pipeline = start_pipeline(create_job(model))
+    with pytest.raises(InvalidInputError, match="compute_loss changes"):
+        assert_equals_unsplit(pipeline, BATCHES, tmp_path)

@@ -10,17 +10,19 @@ from msgspec.structs import replace
 from torch import nn
 
 from livestage.protocol.job import LegacyRevision
+from tests.compute import split_models as models
+from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import PlainTraining, update_pipeline
-from tests.known_bugs import split_models as models
-from tests.known_bugs.test_split_models import BATCHES, create_job
+from tests.compute.split_jobs import BATCHES, create_job
 
 
 class Scaled(models.Pair):
     def __init__(self):
         super().__init__()
-        self.scale, self.activation = 1.0, nn.LeakyReLU(0.5)
+        self.activation = nn.LeakyReLU(0.5)
+        self.register_buffer("scale", torch.ones(()))
         self.register_buffer("offset", torch.zeros(()))
 
     def forward(self, values):
@@ -36,23 +38,33 @@ class RootEdits(models.Split):
 
         def edit_module(*arguments):
             module.scale, module.offset = module.scale * 0.9, module.offset + 0.1
-            module.activation.negative_slope *= 0.5
             for name, parameter in module.named_parameters():
                 average[name] = average[name].lerp(parameter.detach(), 0.5)
-                parameter.data.clamp_(max=average[name].max().item())
+                parameter.data.clamp_(max=average[name].max())
 
         optimizer = super().create_optimizer(module)
         optimizer.register_step_post_hook(edit_module)
         return optimizer
 
 
+class BufferedGate(Dense):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("temperature", torch.ones(()))
+
+    def forward(self, values):
+        return super().forward(values / self.temperature)
+
+
 class NamedSequence(models.Sequence):
     def build_unsplit(self):
-        return nn.Sequential(OrderedDict(first=models.Gate(), second=models.Gate()))
+        return nn.Sequential(OrderedDict(first=BufferedGate(), second=BufferedGate()))
 
     def create_optimizer(self, module):
         models.GradientHooks.create_optimizer(self, module)
-        return models.AnnealingHook.create_optimizer(self, module)
+        optimizer = torch.optim.SGD(models.create_layer_groups(module), lr=0.05)
+        optimizer.register_step_post_hook(lambda *_: [layer.temperature.mul_(0.7) for layer in module])
+        return optimizer
 
 
 class Scheduled(models.Split):

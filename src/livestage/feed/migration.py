@@ -319,9 +319,7 @@ class Migration:
                 self._batcher.add_submitted_rows(self._convert_rows(rows), source.schema)
         else:
             self._store_unsubmitted_rows()
-            for file in (
-                item for item in self._removed_files if item.submitted_count or item.unsubmitted_rows
-            ):
+            for file in (f for f in self._removed_files if f.submitted_count or f.unsubmitted_rows):
                 count, checksums = max(file.position[3], file.position[7]) if file.position else (0, [])
                 starts = self._state.properties.absent_files.setdefault(get_unrotated_base(file.name), [])
                 starts.append((count, checksums, file.ranges[:1]))

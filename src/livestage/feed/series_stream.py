@@ -38,9 +38,7 @@ class SeriesStream(Stream):
         state, schema, producer = self._state, self._source.schema, self._submitter.progress.producer
         if (earlier := state.properties.schema) and not self.batcher.can_keep_state(earlier, schema):
             self._notices.report_once("the schema has changed, so the series are read again from the source")
-            base_cursor = state.properties.base_cursor
             state.clear_progress()
-            state.properties.base_cursor = base_cursor
         state.properties.schema = schema
         self._read_positions, parts = state.read_series()
         series = SeriesCursor() if cursor is None else decode_cursor(cursor, WindowsCursor, producer).series

@@ -175,6 +175,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The holders of adjacent stages that have answered since `answered_probe` was requested."""
     failed_witness_position: Position = Position()
     """That of the last witness whose write has ended, if it failed."""
+    hash_seed: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
+    """The worker's own `PYTHONHASHSEED`, which the upgrade of a job without one records."""
     pending_witness_position: Position = Position()
     """That of the newest witness whose write has not ended."""
 

@@ -1,20 +1,30 @@
-"""Chooses the argument of `create_optimizer`, with `compute_version`. Only one call has any effect."""
+"""Calls `create_optimizer` with the whole model, whose other stages are on the meta device."""
 
-import contextlib
 import functools
 import itertools
-from collections.abc import Callable, Iterator
-from typing import Any
+import warnings
+from collections.abc import Callable
 
 import torch
 from torch import nn
 
-from livestage.compute.model import PipelineModel
+from livestage.compute.guards.generators import seed_generators
+from livestage.compute.guards.global_flags import read_flags, use_flags
+from livestage.compute.guards.global_variables import GlobalVariables
+from livestage.compute.guards.repetition import suppress_output
+from livestage.compute.model import PipelineModel, load_model
+from livestage.compute.partition.outline import (
+    create_outline,
+    first_names,
+    merge_members,
+    other_layers,
+    unsplit_builders,
+)
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.partition.unsplit_view import UnsplitView
 from livestage.compute.state.object_graph import ObjectGraph, get_user_package
+from livestage.protocol.job import JobConfig
 
-STAGE_NOTE = "create_optimizer gets one stage; select groups from module.named_parameters()"
 _HOOK_ATTRIBUTES = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 
@@ -25,91 +35,55 @@ def remove_meta_parameters(optimizer: object) -> None:
             group[key][:] = list(itertools.compress(group[key], are_own))
 
 
-@contextlib.contextmanager
-def allow_empty_optimizers() -> Iterator[None]:
-    """PyTorch refuses an empty list of parameters, but accepts an empty group."""
-    base: Any = torch.optim.Optimizer
-    original = base.__init__
-
-    def initialize_optimizer(optimizer: object, params: Any, defaults: Any) -> None:
-        original(optimizer, list(params) or [{"params": []}], defaults)
-
-    base.__init__ = initialize_optimizer
+def create_view(
+    model: PipelineModel, module: nn.Module, config: JobConfig, stage: int
+) -> Callable[[bool], UnsplitView]:
+    """Return a function of `lists_other_stages`."""
+    build_unsplit = unsplit_builders.pop(module, None)
+    if isinstance(module, ModuleStage):
+        return functools.partial(UnsplitView, module, module.get_root(), first_names=first_names[module])
+    if build_unsplit is not None and other_layers.get(module):  # Model code may refer to these layers.
+        return functools.partial(UnsplitView, module, build_unsplit(), first_names=first_names[module])
+    variables = GlobalVariables(model, module)
+    variables.accept_changes()
     try:
-        yield
+        stages = [
+            module if index == stage else _build_outline(config, index) for index in range(config.stage_count)
+        ]
     finally:
-        base.__init__ = original
+        variables.discard_changes()
+    return functools.partial(UnsplitView, module, module, root_members=merge_members(stages, module))
 
 
-class OptimizerCreation:
-    def __init__(
-        self, model: PipelineModel, module: nn.Module, build_unsplit: Callable[[], nn.Module] | None
-    ) -> None:
-        self._model, self._module, self._build_unsplit = model, module, build_unsplit
-        self.view: UnsplitView | None = None
-        """Of the last call, unless that got the stage."""
+def _build_outline(config: JobConfig, stage: int) -> nn.Module:
+    """Build another stage from a new instance of the model, on which `build_stage` may store objects."""
+    with use_flags(read_flags()), seed_generators(0), suppress_output():
+        try:
+            model = load_model(config)
+            with torch.device("meta"), warnings.catch_warnings(action="ignore"):
+                module = model.build_stage(stage, config.stage_count)
+        except Exception:  # The build reads values, as from a checkpoint.
+            module = load_model(config).build_stage(stage, config.stage_count)
+    unsplit_builders.pop(module, None)
+    return create_outline(module, ())
+
+
+class ModelCheckpoint:
+    """Undoes the hooks and attributes of a call of `create_optimizer` that has failed."""
+
+    def __init__(self, model: PipelineModel, module: nn.Module) -> None:
         packages = {get_user_package(type(item)) for item in (model, *module.modules())}
-        roots = {"model": model, "stage": module}
-        self._packages = {name for name in packages if name}
-        self._graph = ObjectGraph(roots, self._packages, excluded=module.buffers())
-        self._graph.extend_coverage()
+        self.packages = {name for name in packages if name}
+        self.graph = ObjectGraph({"model": model, "stage": module}, self.packages, excluded=module.buffers())
+        self.graph.extend_coverage()
         self._hook_keys = {
             (parameter, name): set(getattr(parameter, name) or ())
             for parameter in module.parameters()
             for name in _HOOK_ATTRIBUTES
         }
 
-    def has_hook_on_stage(self, optimizer: torch.optim.Optimizer) -> bool:
-        """Return whether a step hook refers to an object of the model or the stage."""
-        hooks = [optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks]
-        return not ObjectGraph({"hooks": hooks}, self._packages).paths.keys().isdisjoint(self._graph.paths)
-
-    def undo_calls(self) -> None:
-        self.view = None
-        self._graph.restore_initial()
+    def restore_objects(self) -> None:
+        self.graph.restore_initial()
         for (parameter, name), keys in self._hook_keys.items():
             for key in set(getattr(parameter, name) or ()) - keys:
                 del getattr(parameter, name)[key]
-
-    def create_optimizer(self, keeps_group_count: bool) -> Any:
-        """`keeps_group_count` is for a stored state whose groups an earlier release created."""
-        call_own, call_whole = (functools.partial(self._call_with_view, item) for item in (False, True))
-        calls: list[Callable[[], Any]] = [self._call_with_stage]
-        if isinstance(self._module, ModuleStage) and keeps_group_count:
-            calls = [self._call_with_equal_group_count, *calls, call_whole]
-        elif isinstance(self._module, ModuleStage):
-            calls = [call_own, call_whole, *calls]
-        elif self._build_unsplit is not None:
-            calls.append(call_whole)
-        errors = {}
-        for call in calls:
-            try:
-                return call()
-            except MemoryError:
-                raise
-            except Exception as error:
-                errors[call] = error
-                self.undo_calls()
-        if call_whole in errors:
-            raise errors[call_whole]
-        errors[calls[0]].add_note(STAGE_NOTE)
-        raise errors[calls[0]]
-
-    def _call_with_stage(self) -> Any:
-        return self._model.create_optimizer(self._module)
-
-    def _call_with_view(self, lists_other_stages: bool) -> Any:
-        assert self._build_unsplit is not None
-        self.view = UnsplitView(self._module, self._build_unsplit(), lists_other_stages)
-        with self.view.activate_placeholders():
-            optimizer = self._model.create_optimizer(self.view.root)
-        remove_meta_parameters(optimizer)
-        return optimizer
-
-    def _call_with_equal_group_count(self) -> Any:
-        expected_count = len(self._call_with_stage().param_groups)
-        self.undo_calls()
-        optimizer = self._call_with_view(lists_other_stages=False)
-        if (count := len(optimizer.param_groups)) != expected_count:
-            raise ValueError(f"the optimizer has {count} groups, expected {expected_count}")
-        return optimizer

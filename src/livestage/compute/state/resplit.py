@@ -6,27 +6,29 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from livestage.compute.state.baseline import Baseline
-from livestage.compute.state.object_graph import GROUPS_ROOT, SCHEDULE_ROOTS
-from livestage.compute.state.optimizer import StageOptimizer
-from livestage.compute.state.reconfiguration import select_running_values
-from livestage.compute.state.resplit_attributes import AttributeMerger
-from livestage.compute.state.revision_merge import (
+from livestage.compute.state.groups import omit_members
+from livestage.compute.state.image_values import (
+    ATTRIBUTES_KEY,
     BASELINE_KEY,
+    COMPUTE_VERSION_KEY,
     EMPTY_OPTIMIZER_KEY,
     REGROUPED_KEY,
+    SCHEDULE_RANK_KEY,
     UNSCHEDULED_KEY,
     UPDATE_COUNT_KEY,
+    has_schedule,
 )
-from livestage.compute.state.stage_state import ATTRIBUTES_KEY, StageState
-from livestage.compute.state.values import ExactValues, decode_values, encode_values
+from livestage.compute.state.object_graph import GROUPS_ROOT, SCHEDULE_ROOTS
+from livestage.compute.state.resplit_attributes import AttributeMerger
+from livestage.compute.state.stage_state import StageState
+from livestage.compute.state.values import ExactValues, are_values_equal, decode_values, encode_values
 from livestage.compute.tensors import read_tensor_bytes
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import COMPUTE_VERSION
 from livestage.protocol.state import StateImage, describe_state
 from livestage.storage.files import allocate_buffer
 from livestage.storage.snapshots import SnapshotReader
 from livestage.storage.state_layout import StateLayout, StateTrailer, TensorEntry, TensorKind, read_trailer
-
-Group = dict[str, Any]
 
 
 class _Source(NamedTuple):
@@ -34,61 +36,160 @@ class _Source(NamedTuple):
     entry: TensorEntry
 
 
-def create_resplit_image(
-    state: StageState, reader: SnapshotReader, other_layers: Collection[str], has_compute_fixes: bool
-) -> StateImage:
-    """Like `create_successor_image`, or with `has_compute_fixes` the argument of `initialize_successor`.
-
-    `other_layers` are the `stage_layers` that only other stages have.
-    """
-    trailers = [reader.get_trailer(stage) for stage in range(reader.stage_count)]
-    stored_values = [decode_values(trailer.values) for trailer in trailers]
-    sources = _locate_module_tensors(state, reader, trailers)
-    names = {(source.stage, source.entry.name): entry.name for entry, source in sources.items()}
-    attributes = AttributeMerger(state, other_layers)
-    has_baselines = has_compute_fixes and all(BASELINE_KEY in stored for stored in stored_values)
-    values = _merge_optimizer_values(state, stored_values, names, has_baselines)
-    if has_baselines:
-        values |= _merge_baselines(state, stored_values, names, attributes)
-    for stage, trailer in enumerate(trailers):
-        for entry in trailer.layout.entries:
-            if entry.kind is TensorKind.OPTIMIZER and (name := _rename_state(names, stage, entry.name)):
-                sources[replace(entry, name=name)] = _Source(stage, entry)
-    for stage, stored in enumerate(stored_values):
-        items = [
-            [path, name, data]
-            for path, name, data in stored.get(ATTRIBUTES_KEY, [])
-            # A container, such as a wrapped optimizer's `state`, may have the frozen parameters' moments.
-            if not _is_of_empty_optimizer(stored, path)
-            or (path.startswith("optimizer") and isinstance(data, list))
-        ]
-        if has_compute_fixes:
-            items = [item for item in items if not _is_merged_by_value(state, item[0])]
-        attributes.add_stage(reader, stage, items)
-    if attributes.values:
-        values[ATTRIBUTES_KEY] = attributes.values
-    # An optimizer creates its tensors lazily, so those that the snapshot lacks keep their initial values.
-    state.initialize(None)
-    initial = state.image.data
-    contents = {entry: initial[span] for entry, span in read_trailer(initial).layout.ranges.items()}
-    for index, tensor in enumerate(attributes.tensors):
-        contents[TensorEntry(TensorKind.ATTRIBUTE, str(index), "U8", (len(tensor),))] = read_tensor_bytes(
-            tensor
-        )
-    layout = StateLayout(sorted(contents | sources, key=lambda entry: entry.kind is TensorKind.ATTRIBUTE))
-    encoded = layout.encode_trailer(
-        encode_values(values if has_compute_fixes else state.reconfigure_values(values))
+def has_one_schedule(stored_values: Sequence[dict[str, Any]]) -> bool:
+    """Return whether the stages of an export agree, as the schedule rule makes them."""
+    schedules = [[*map(omit_members, stored["groups"]), stored["scheduler"]] for stored in stored_values]
+    return all(
+        COMPUTE_VERSION_KEY in stored
+        and has_schedule(stored)
+        and SCHEDULE_RANK_KEY not in stored
+        and are_values_equal(schedule, schedules[0])
+        for stored, schedule in zip(stored_values, schedules, strict=True)
     )
-    data = allocate_buffer(layout.trailer_offset + len(encoded))
-    data[layout.trailer_offset :] = encoded
-    for entry in contents.keys() - sources.keys():
-        data[layout.ranges[entry]] = contents[entry]
-    for stage in sorted({source.stage for source in sources.values()}):
-        image = reader.read_image(stage)  # Unlike `read_tensor`, it checks the digest.
-        for entry, source in sources.items():
-            if source.stage == stage:
-                data[layout.ranges[entry]] = image.data[trailers[stage].layout.ranges[source.entry]]
-    return StateImage(describe_state(data), data)
+
+
+class Resplit:
+    """Creates the argument of `StageState.initialize_successor`."""
+
+    def __init__(self, state: StageState, reader: SnapshotReader, other_layers: Collection[str]) -> None:
+        """`other_layers` are the `stage_layers` that only other stages have."""
+        self._state, self._reader = state, reader
+        self._trailers = [reader.get_trailer(stage) for stage in range(reader.stage_count)]
+        self._stored_values = [decode_values(trailer.values) for trailer in self._trailers]
+        self._sources = _locate_module_tensors(state, reader, self._trailers)
+        self._names = {
+            (source.stage, source.entry.name): entry.name for entry, source in self._sources.items()
+        }
+        self._attributes = AttributeMerger(state, other_layers)
+        self._is_current = COMPUTE_VERSION_KEY in self._stored_values[0]
+        self._has_one_schedule = has_one_schedule(self._stored_values)
+
+    def create_image(self) -> StateImage:
+        state, reader, trailers, sources = self._state, self._reader, self._trailers, self._sources
+        values, attributes = self._merge_values(), self._attributes
+        for stage, trailer in enumerate(trailers):
+            for entry in trailer.layout.entries:
+                if entry.kind is TensorKind.OPTIMIZER and (
+                    name := _rename_state(self._names, stage, entry.name)
+                ):
+                    sources[replace(entry, name=name)] = _Source(stage, entry)
+        for stage, stored in enumerate(self._stored_values):
+            items = [
+                [path, name, data]
+                for path, name, data in stored.get(ATTRIBUTES_KEY, [])
+                # A container, such as a wrapped optimizer's `state`, may have the frozen parameters' moments.
+                if not _is_of_empty_optimizer(stored, path)
+                or (path.startswith("optimizer") and isinstance(data, list))
+            ]
+            items = [item for item in items if not self._is_merged_by_value(item[0])]
+            attributes.add_stage(reader, stage, items)
+        if attributes.values:
+            values[ATTRIBUTES_KEY] = attributes.values
+        # An optimizer creates its tensors lazily, so those that the snapshot lacks keep their initial values.
+        state.initialize(None)
+        initial = state.image.data
+        contents = {entry: initial[span] for entry, span in read_trailer(initial).layout.ranges.items()}
+        for index, tensor in enumerate(attributes.tensors):
+            contents[TensorEntry(TensorKind.ATTRIBUTE, str(index), "U8", (len(tensor),))] = read_tensor_bytes(
+                tensor
+            )
+        layout = StateLayout(sorted(contents | sources, key=lambda entry: entry.kind is TensorKind.ATTRIBUTE))
+        encoded = layout.encode_trailer(self._encode_values(values))
+        data = allocate_buffer(layout.trailer_offset + len(encoded))
+        data[layout.trailer_offset :] = encoded
+        for entry in contents.keys() - sources.keys():
+            data[layout.ranges[entry]] = contents[entry]
+        for stage in sorted({source.stage for source in sources.values()}):
+            image = reader.read_image(stage)  # Unlike `read_tensor`, it checks the digest.
+            for entry, source in sources.items():
+                if source.stage == stage:
+                    data[layout.ranges[entry]] = image.data[trailers[stage].layout.ranges[source.entry]]
+        return StateImage(describe_state(data), data)
+
+    def _encode_values(self, values: dict[str, Any]) -> str:
+        return encode_values(values)
+
+    def _merge_values(self) -> dict[str, Any]:
+        return self._merge_optimizer_values() | self._merge_baselines()
+
+    def _is_merged_by_value(self, path: str) -> bool:
+        """The groups and the scheduler's lists differ by stage, and are among the image's values too."""
+        if path.startswith(GROUPS_ROOT) and path.endswith("['params']"):
+            raise InvalidInputError(
+                f"steps have changed the optimizer's {path} in initial_snapshot; "
+                "keep its split, or start from a weights-only export"
+            )
+        return path in self._state.merge.group_paths or (
+            path.startswith(SCHEDULE_ROOTS) and not path.endswith("(closure)")
+        )
+
+    def _select_trained_stages(self) -> list[dict[str, Any]]:
+        """Any stage that trains has the schedule's position and history. An empty optimizer may lack them."""
+        stages = {stage for stage, stored in enumerate(self._stored_values) if has_schedule(stored)}
+        selected = sorted(stages & {stage for stage, _ in self._names}) or sorted(stages)[:1]
+        selected = selected[:1] if self._has_one_schedule else selected
+        return (
+            []
+            if self._state.optimizer.optimizer is None
+            else [self._stored_values[stage] for stage in selected]
+        )
+
+    def _merge_baselines(self) -> dict[str, Any]:
+        state, stored_values, attributes = self._state, self._stored_values, self._attributes
+        trained = self._select_trained_stages()
+        baselines = [Baseline.decode(stored[BASELINE_KEY]) for stored in stored_values]
+        settings = [decode_values(Baseline.decode(stored[BASELINE_KEY]).settings) for stored in trained]
+        groups = [group for item in settings for group in item["groups"]]
+        constants = [pair for item in baselines for pair in item.constants.items()]
+        baseline = Baseline(
+            layers="",
+            settings=encode_values(settings[0] | {"groups": groups})
+            if trained
+            else state.initial.create_baseline().settings,
+            buffers={name: digest for item in reversed(baselines) for name, digest in item.buffers.items()},
+            attributes=[
+                (own_path, name, description)
+                for stored, item in zip(stored_values, baselines, strict=True)
+                for path, name, description in item.attributes
+                if (own_path := attributes.find_path(path)) and not _is_of_empty_optimizer(stored, path)
+            ],
+            constants={
+                own_path: digest
+                # A layer's own stage has the shorter path. The others reach their copies through `_root`.
+                for path, digest in sorted(constants, key=lambda item: -len(item[0]))
+                if (own_path := attributes.find_path(path))
+            },
+            build_version=baselines[0].build_version,
+        )
+        return (
+            {
+                BASELINE_KEY: baseline.encode(),
+                UNSCHEDULED_KEY: sorted({key for stored in trained for key in stored[UNSCHEDULED_KEY]}),
+                UPDATE_COUNT_KEY: (trained or stored_values)[0][UPDATE_COUNT_KEY],
+            }
+            | ({COMPUTE_VERSION_KEY: COMPUTE_VERSION} if self._is_current else {})
+            | ({} if self._has_one_schedule else {REGROUPED_KEY: True})
+        )
+
+    def _merge_optimizer_values(self) -> dict[str, Any]:
+        optimizer = self._state.optimizer
+        values, trained = optimizer.get_values(), self._select_trained_stages()
+        if not trained:
+            return values
+        state_values = {
+            new_name: value
+            for stage, stored in enumerate(self._stored_values)
+            for name, value in stored["optimizer"].items()
+            if (new_name := _rename_state(self._names, stage, name))
+        }
+        # The class of an empty optimizer may differ, as `create_optimizer` may choose it from the parameters.
+        optimizer_type = (values if optimizer.has_empty_optimizer() else trained[0])["types"][0]
+        return {
+            "types": [optimizer_type, trained[0]["types"][1]],
+            "scheduler": trained[0]["scheduler"],
+            "groups": [group for stored in trained for group in stored["groups"]],
+            "optimizer": ExactValues(state_values),
+        }
 
 
 def has_moved_attributes(
@@ -112,18 +213,6 @@ def _is_of_empty_optimizer(stored: Mapping[str, Any], path: str) -> bool:
     """The trained stages supply these attributes. A hook may keep values of its own stage."""
     is_of_optimizer = path.startswith(("optimizer", *SCHEDULE_ROOTS)) and "_hooks" not in path
     return is_of_optimizer and EMPTY_OPTIMIZER_KEY in stored
-
-
-def _is_merged_by_value(state: StageState, path: str) -> bool:
-    """The groups and the scheduler's lists differ by stage, and are among the image's values too."""
-    if path.startswith(GROUPS_ROOT) and path.endswith("['params']"):
-        raise InvalidInputError(
-            f"steps have changed the optimizer's {path} in initial_snapshot; "
-            "keep its split, or start from a weights-only export"
-        )
-    return path in state.merge.group_paths or (
-        path.startswith(SCHEDULE_ROOTS) and not path.endswith("(closure)")
-    )
 
 
 def _locate_module_tensors(
@@ -163,107 +252,3 @@ def _rename_state(names: Mapping[tuple[int, str], str], stage: int, name: str) -
     """Return the new form of `key/parameter`, or `None` if another stage gets the parameter."""
     key, _, parameter_name = name.partition("/")
     return f"{key}/{names[stage, parameter_name]}" if (stage, parameter_name) in names else None
-
-
-def _select_trained_stages(
-    state: StageState, stored_values: Sequence[dict[str, Any]], names: Mapping[tuple[int, str], str]
-) -> list[dict[str, Any]]:
-    """Any stage that trains has the schedule's position and history. An empty optimizer may lack them."""
-    stages = {
-        stage
-        for stage, stored in enumerate(stored_values)
-        if stored["types"][0] != "NoneType" and EMPTY_OPTIMIZER_KEY not in stored
-    }
-    selected = sorted(stages & {stage for stage, _ in names}) or sorted(stages)[:1]
-    return [] if state.optimizer.optimizer is None else [stored_values[stage] for stage in selected]
-
-
-def _merge_baselines(
-    state: StageState,
-    stored_values: Sequence[dict[str, Any]],
-    names: Mapping[tuple[int, str], str],
-    attributes: AttributeMerger,
-) -> dict[str, Any]:
-    trained = _select_trained_stages(state, stored_values, names)
-    baselines = [Baseline.decode(stored[BASELINE_KEY]) for stored in stored_values]
-    settings = [decode_values(Baseline.decode(stored[BASELINE_KEY]).settings) for stored in trained]
-    groups = [group for item in settings for group in item["groups"]]
-    constants = [pair for item in baselines for pair in item.constants.items()]
-    baseline = Baseline(
-        layers="",
-        settings=encode_values(settings[0] | {"groups": groups})
-        if trained
-        else state.initial.create_baseline().settings,
-        buffers={name: digest for item in reversed(baselines) for name, digest in item.buffers.items()},
-        attributes=[
-            (own_path, name, description)
-            for stored, item in zip(stored_values, baselines, strict=True)
-            for path, name, description in item.attributes
-            if (own_path := attributes.find_path(path)) and not _is_of_empty_optimizer(stored, path)
-        ],
-        constants={
-            own_path: digest
-            # A layer's own stage has the shorter path. The others reach their copies through `_root`.
-            for path, digest in sorted(constants, key=lambda item: -len(item[0]))
-            if (own_path := attributes.find_path(path))
-        },
-        build_version=baselines[0].build_version,
-    )
-    return {
-        BASELINE_KEY: baseline.encode(),
-        REGROUPED_KEY: True,
-        UNSCHEDULED_KEY: sorted({key for stored in trained for key in stored[UNSCHEDULED_KEY]}),
-        UPDATE_COUNT_KEY: (trained or stored_values)[0][UPDATE_COUNT_KEY],
-    }
-
-
-def _merge_optimizer_values(
-    state: StageState,
-    stored_values: Sequence[dict[str, Any]],
-    names: Mapping[tuple[int, str], str],
-    has_baselines: bool,
-) -> dict[str, Any]:
-    values, trained = state.optimizer.get_values(), _select_trained_stages(state, stored_values, names)
-    if not trained:
-        return values
-    stored_groups = [stored["groups"] for stored in trained]
-    if has_baselines:
-        groups = [group for item in stored_groups for group in item]
-    else:
-        groups = [_select_group(state.optimizer, group, stored_groups) for group in values["groups"]]
-    state_values = {
-        new_name: value
-        for stage, stored in enumerate(stored_values)
-        for name, value in stored["optimizer"].items()
-        if (new_name := _rename_state(names, stage, name))
-    }
-    # The class of an empty optimizer may differ, as `create_optimizer` may choose it from the parameters.
-    optimizer_type = (values if state.optimizer.has_empty_optimizer() else trained[0])["types"][0]
-    return {
-        "types": [optimizer_type, trained[0]["types"][1]],
-        "scheduler": trained[0]["scheduler"],
-        "groups": groups,
-        "optimizer": ExactValues(state_values) if has_baselines else state_values,
-    }
-
-
-def _select_group(
-    optimizer: StageOptimizer, group: Group, groups_by_stage: Sequence[Sequence[Group]]
-) -> Group:
-    """A snapshot does not list a group's parameters, so it continues those with the most equal values."""
-    sources = [item for groups in groups_by_stage for item in groups] or [group]
-    if any(len(groups) > 1 for groups in (optimizer.groups, *groups_by_stage)):
-        scores = [len(_encode_items(item) & _encode_items(group)) for item in sources]
-        sources = [item for item, score in zip(sources, scores, strict=True) if score == max(scores)]
-    sources = [{key: value for key, value in item.items() if key != "param_names"} for item in sources]
-    first, *others = (_encode_items(select_running_values(optimizer.optimizer, item)) for item in sources)
-    if keys := {key for other in others for key, _ in first ^ other}:
-        raise InvalidInputError(
-            f"the optimizer's group value {min(keys)!r} differs between the stages of initial_snapshot; "
-            "keep its split, or start from a weights-only export"
-        )
-    return sources[0]
-
-
-def _encode_items(group: Group) -> set[tuple[str, str]]:
-    return {(key, encode_values({key: value})) for key, value in group.items()}

@@ -13,7 +13,6 @@ import torch
 from msgspec.structs import replace
 
 from livestage.compute.guards.global_variables import GlobalVariables
-from livestage.compute.state.adam import is_plain_step
 from livestage.compute.state.attribute_values import DISCARDED, decode_attribute, encode_attribute
 from livestage.compute.state.attributes import AttributeState, StoredAttributes
 from livestage.compute.state.baseline import (
@@ -25,42 +24,22 @@ from livestage.compute.state.baseline import (
     list_stored_prefixes,
 )
 from livestage.compute.state.groups import (
-    FAILED_SCHEDULER_KEY,
     SCHEDULER_KEY,
-    find_changed_keys,
     merge_group,
     merge_groups,
 )
+from livestage.compute.state.image_values import BASELINE_KEY, REGROUPED_KEY, UNSCHEDULED_KEY
 from livestage.compute.state.images import ImageBuffer
-from livestage.compute.state.legacy_images import (
-    count_optimizer_steps,
-    count_scheduler_steps,
-    estimate_baseline,
-    has_other_hyperparameters,
-    has_pytorch_counter,
-    list_counter_offsets,
-    list_unscheduled_keys,
-)
 from livestage.compute.state.module_state import ModuleState
 from livestage.compute.state.object_graph import SCHEDULE_ROOTS, SCHEDULER_ROOT, ContainerNode, list_items
 from livestage.compute.state.optimizer import StageOptimizer
 from livestage.compute.state.schedule import Schedule
+from livestage.compute.state.upgrade import contains_tensor
 from livestage.compute.state.values import are_values_equal, decode_values
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, LegacyRevision
 from livestage.protocol.revisions import apply_patch
 from livestage.storage.state_layout import TensorEntry
-
-BASELINE_KEY = "baseline"
-"""In an image's values: an encoded `Baseline`. A revision without `compute_version` wrote none."""
-UNSCHEDULED_KEY = "unscheduled"
-"""In an image's values: the keys of parameter groups that code other than the scheduler has changed."""
-UPDATE_COUNT_KEY = "updates"
-"""In an image's values, with `compute_version`: the applied updates, with those of a predecessor job."""
-EMPTY_OPTIMIZER_KEY = "empty_optimizer"
-"""In an image's values, if `StageOptimizer.has_empty_optimizer`, which needs `build_version`."""
-REGROUPED_KEY = "regrouped"
-"""In the values that a new split assembles: the groups are those of several stages."""
 
 
 class NewBuild(NamedTuple):
@@ -71,9 +50,14 @@ class NewBuild(NamedTuple):
 @dataclass(frozen=True)
 class RevisionContext:
     number: int
+    stage: int
     legacy_revision: LegacyRevision | None
     build_variant: Callable[[JobConfig], NewBuild]
     """Builds the stage once more, without an effect on the first build."""
+    run_other_build: Callable[..., Any]
+    """Calls a function of the configuration and further arguments, and undoes its effect on globals."""
+    initial_options_patch: dict[str, Any] | None
+    """`JobManifest.initial_options_patch`."""
     has_constant_buffers: bool
     """The built-in forecaster's buffer records the option with which the last update was trained."""
 
@@ -85,8 +69,6 @@ class Differences(NamedTuple):
     """Those that continue."""
     old_settings: dict[str, Any]
     unscheduled_keys: set[str]
-    is_upgrade: bool
-    """The image is a legacy revision's, whose code and options are this one's."""
 
 
 def create_random_attribute_error(path: str) -> InvalidInputError:
@@ -109,19 +91,11 @@ class RevisionMerge:
     ) -> None:
         self._config, self._context, self._module_state = config, context, module_state
         self._optimizer, self._attributes, self._initial = optimizer, attributes, initial
-        instance = optimizer.optimizer
-        self._has_private_optimizer = (
-            isinstance(instance, torch.optim.Optimizer)
-            and is_plain_step(instance)
-            and attributes.graph.paths[id(instance)] == "optimizer"
-            and not any(item is instance for item in global_variables.objects.values())
-        )
-        """Whether only the scheduler can write to the parameter groups."""
         self._schedule = Schedule(optimizer, attributes, module_state, global_variables.generators)
         self._settings = decode_values(initial.create_baseline().settings)
         # A further build is slow, and the switch to a revision repeats what its trial asked for.
         self._describe_variant = functools.cache(self._build_variant_baseline)
-        self._get_new_buffers = functools.cache(self._build_buffers)
+        self.get_new_buffers = functools.cache(self._build_buffers)
         graph = attributes.graph
         values = [item for group in optimizer.groups for item in group.values()]
         ids = set(map(id, [*optimizer.groups, *filter(torch.is_tensor, values)]))
@@ -138,7 +112,7 @@ class RevisionMerge:
         """`revision_number` is that of the image, or `None` for another job's."""
         stored = self._select_attributes(stored)
         keys = tuple((path, name) for path, name, _ in stored.values)
-        old, unscheduled_keys, is_upgrade = self._find_baseline(values, keys, revision_number)
+        old, unscheduled_keys = self._find_baseline(values, keys, revision_number)
         new = self._initial.create_baseline(keys)
         self._check_constants(old, new, keys)
         old_attributes, new_attributes = old.index_attributes(), new.index_attributes()
@@ -146,13 +120,13 @@ class RevisionMerge:
         changed_keys = {key for key, item in new_attributes.items() if old_attributes.get(key, item) != item}
         # Another seed, split or list of layers gives other draws, although no setting differs.
         if (buffer_names or changed_keys) and (revision_number is None or old.layers != new.layers):
-            other = self._describe_variant(keys, is_legacy=False)
+            other = self._describe_variant(keys)
             other_attributes = other.index_attributes()
             buffer_names = {name for name in buffer_names if other.buffers.get(name) == new.buffers[name]}
             changed_keys = {key for key in changed_keys if other_attributes.get(key) == new_attributes[key]}
-        buffers = self._get_new_buffers(frozenset(buffer_names)) if buffer_names else {}
+        buffers = self.get_new_buffers(frozenset(buffer_names)) if buffer_names else {}
         attributes = self._merge_attributes(stored, {key: old_attributes[key] for key in changed_keys})
-        return Differences(buffers, attributes, decode_values(old.settings), unscheduled_keys, is_upgrade)
+        return Differences(buffers, attributes, decode_values(old.settings), unscheduled_keys)
 
     def _check_constants(self, old: Baseline, new: Baseline, keys: tuple[AttributeKey, ...]) -> None:
         """Refuse new draws for an attribute that the image lacks, unless `build_version` asks for them."""
@@ -163,7 +137,7 @@ class RevisionMerge:
             if (
                 old.constants.get(path, digest) != digest
                 and not f"{path}.".startswith(prefixes)
-                and self._describe_variant(keys, is_legacy=False).constants.get(path) != digest
+                and self._describe_variant(keys).constants.get(path) != digest
             ):
                 raise create_random_attribute_error(path)
 
@@ -171,7 +145,7 @@ class RevisionMerge:
         """The new code may lack an object of the old one."""
         nodes = self._attributes.graph.nodes
         for path, _, data in stored.values:
-            if path not in nodes and path.startswith("optimizer") and _contains_tensor(data):
+            if path not in nodes and path.startswith("optimizer") and contains_tensor(data):
                 raise InvalidInputError(
                     f"the stored state has the optimizer tensors {path}, which the model lacks; "
                     "keep that name, or start a new job from a weights-only export"
@@ -181,30 +155,32 @@ class RevisionMerge:
 
     def _find_baseline(
         self, values: dict[str, Any], keys: tuple[AttributeKey, ...], revision_number: int | None
-    ) -> tuple[Baseline, set[str], bool]:
-        if BASELINE_KEY in values:
-            return Baseline.decode(values[BASELINE_KEY]), set(values[UNSCHEDULED_KEY]), False
-        legacy, baseline = self._context.legacy_revision, self._initial.create_baseline(keys)
-        is_unchanged = False
-        if legacy is None or legacy.number != revision_number:
-            baseline = estimate_baseline(baseline, self._optimizer, values)
-            if legacy is not None and legacy.options_patch and revision_number is not None:
-                # No legacy update replaced a buffer, so all legacy revisions have the last one's.
-                baseline = replace(baseline, buffers=self._describe_variant(keys, is_legacy=True).buffers)
-        elif not (is_unchanged := not legacy.options_patch):
-            baseline = self._describe_variant(keys, is_legacy=True)
-        unscheduled_keys = (
-            set() if self._has_private_optimizer else list_unscheduled_keys(values, is_unchanged)
-        )
-        return baseline, unscheduled_keys, is_unchanged
+    ) -> tuple[Baseline, set[str]]:
+        return Baseline.decode(values[BASELINE_KEY]), set(values[UNSCHEDULED_KEY])
 
-    def _build_variant_baseline(self, keys: tuple[AttributeKey, ...], is_legacy: bool) -> Baseline:
-        """Describe a build with the legacy revision's options, or else one with another seed."""
-        config, legacy = self._config, self._context.legacy_revision
-        if is_legacy and legacy is not None:
-            config = replace(config, options=apply_patch(config.options, legacy.options_patch))
-        else:
-            config = replace(config, seed=config.seed + 1, uses_import_seeds=False)
+    def add_stale_buffers(self, image: ImageBuffer, values: dict[str, Any]) -> None:
+        """No update of release 5548648 replaced a buffer. Record those that still have their first values."""
+        if not (patch := self._context.initial_options_patch) or not self._module_state.buffers:
+            return
+        try:
+            config = replace(self._config, options=apply_patch(self._config.options, patch))
+            digests = self._context.build_variant(config).initial.create_baseline().buffers
+        except InvalidInputError:  # The code no longer accepts the first options.
+            return
+        old = Baseline.decode(values[BASELINE_KEY])
+        stale = {
+            entry.name: digest
+            for entry in image.layout.entries
+            if (digest := digests.get(entry.name))
+            and digest != old.buffers.get(entry.name)
+            and digest == compute_tensor_digest(image.get_tensor(entry))
+        }
+        if stale:  # With other `layers`, a random buffer continues.
+            values[BASELINE_KEY] = replace(old, layers="", buffers=old.buffers | stale).encode()
+
+    def _build_variant_baseline(self, keys: tuple[AttributeKey, ...]) -> Baseline:
+        """Describe a build with another seed."""
+        config = replace(self._config, seed=self._config.seed + 1, uses_import_seeds=False)
         return self._context.build_variant(config).initial.create_baseline(keys)
 
     def _build_buffers(self, names: frozenset[str]) -> dict[TensorEntry, torch.Tensor]:
@@ -256,18 +232,10 @@ class RevisionMerge:
 
         A schedule that is a function of the position is recomputed, since its code may have changed.
         """
-        optimizer, (_, continued, old_settings, unscheduled_keys, _) = self._optimizer, differences
-        if self._has_irreproducible_scheduler(differences, values, update_count):
-            unscheduled_keys = unscheduled_keys | {SCHEDULER_KEY}
+        optimizer, (_, continued, old_settings, unscheduled_keys) = self._optimizer, differences
         has_history = self._is_schedule_unchanged(values, old_settings) or not self._recompute_schedule(
             values, continued, SCHEDULER_KEY in unscheduled_keys, update_count
         )
-        is_empty = optimizer.has_empty_optimizer()
-        if has_history and FAILED_SCHEDULER_KEY in unscheduled_keys and not is_empty:
-            raise InvalidInputError(
-                "the scheduler failed while the stage was frozen, and its steps cannot be recomputed; "
-                "start a successor with another stage_count, or from a weights-only export"
-            )
         if has_history:
             self._schedule.restore_version(self._schedule.initial)
             self._attributes.restore(continued)
@@ -281,80 +249,16 @@ class RevisionMerge:
             old_settings["groups"],
             None if has_history else unscheduled_keys,
             is_regrouped=REGROUPED_KEY in values,
+            other_indices=[
+                index for index, is_own in enumerate(optimizer.list_group_ownership()) if not is_own
+            ],
         )
-        if is_empty:
-            continued_keys.add(FAILED_SCHEDULER_KEY)
         return unscheduled_keys & {*continued_keys, SCHEDULER_KEY}
-
-    def find_update_count(
-        self, differences: Differences, values: dict[str, Any], image: ImageBuffer, step: int | None
-    ) -> tuple[int, bool]:
-        """Return the count, and whether it depends on `step`, which is the image's if that is known."""
-        if UPDATE_COUNT_KEY in values:
-            return values[UPDATE_COUNT_KEY], False
-        if self._optimizer.optimizer is None:
-            return step or 0, True
-        scheduler_count = count = count_scheduler_steps(values, differences.old_settings)
-        if count is None or not has_pytorch_counter(values, self._optimizer.scheduler):
-            count = count_optimizer_steps(values, image)
-        estimate = next((item for item in (count, step, scheduler_count) if item is not None), 0)
-        try:
-            return self._correct_update_count(values, estimate), count is None
-        except InvalidInputError:  # The schedule started later than the optimizer, or steps were skipped.
-            return estimate if scheduler_count is None else scheduler_count, count is None
-
-    def _correct_update_count(self, values: dict[str, Any], estimate: int) -> int:
-        """Return the count at which the scheduler has a legacy image's counters, or else `estimate`."""
-        for offset in self._list_counter_offsets(values, estimate):
-            if estimate + offset >= 0 and not self._list_counter_offsets(values, estimate + offset):
-                return estimate + offset
-        return estimate
-
-    def _has_legacy_scheduler(self, values: dict[str, Any]) -> bool:
-        """Return whether the image is a legacy one with the classes of this optimizer and scheduler."""
-        has_types = (
-            self._optimizer.scheduler is not None and values["types"] == self._optimizer.get_type_names()
-        )
-        return has_types and BASELINE_KEY not in values
-
-    def _list_counter_offsets(self, values: dict[str, Any], update_count: int) -> list[int]:
-        if not self._has_legacy_scheduler(values):
-            return []
-        scheduler, stored = self._optimizer.scheduler, values["scheduler"]
-        recomputed = decode_values(self._schedule.advance_scheduler(update_count).settings)["scheduler"]
-        if has_pytorch_counter(values, scheduler) and has_other_hyperparameters(
-            scheduler, stored, recomputed
-        ):
-            return []
-        return list_counter_offsets(stored, self._settings["scheduler"], recomputed)
-
-    def _has_irreproducible_scheduler(
-        self, differences: Differences, values: dict[str, Any], update_count: int
-    ) -> bool:
-        """Return whether `update_count` steps miss a legacy image's values, although no setting differs."""
-        if not self._has_legacy_scheduler(values):
-            return False
-        scheduler, stored = self._optimizer.scheduler, values["scheduler"]
-        advanced = self._schedule.advance_scheduler(update_count)
-        recomputed = decode_values(advanced.settings)
-        if (
-            differences.is_upgrade
-            and advanced.is_deterministic
-            and not has_pytorch_counter(values, scheduler)
-        ):
-            pairs = zip(values["groups"], recomputed["groups"], strict=False)
-            keys = {key for pair in pairs for key in find_changed_keys(*pair)} - differences.unscheduled_keys
-            return bool(keys or find_changed_keys(stored, recomputed["scheduler"]))
-        return not has_other_hyperparameters(scheduler, stored, recomputed["scheduler"]) and bool(
-            list_counter_offsets(stored, self._settings["scheduler"], recomputed["scheduler"])
-        )
 
     def _is_schedule_unchanged(self, values: dict[str, Any], old_settings: dict[str, Any]) -> bool:
         """Recomputing the schedule of a job that has run for months takes seconds."""
         return (
-            BASELINE_KEY in values
-            and REGROUPED_KEY not in values
-            and FAILED_SCHEDULER_KEY not in values[UNSCHEDULED_KEY]
+            REGROUPED_KEY not in values
             and self._optimizer.has_pytorch_schedule
             and values["types"] == self._optimizer.get_type_names()
             and are_values_equal(old_settings, self._settings)
@@ -385,7 +289,7 @@ class RevisionMerge:
         return True
 
     def _continue_scheduler(self, stored: Mapping[str, Any], old: Mapping[str, Any]) -> None:
-        """Load what the attributes lack, as those of a legacy image or of another split do."""
+        """Load what the attributes lack, as those of another split do."""
         scheduler, new = self._optimizer.scheduler, self._settings["scheduler"]
         if scheduler is None:
             return
@@ -397,7 +301,3 @@ class RevisionMerge:
         }
         if updates:
             scheduler.load_state_dict(current | updates)
-
-
-def _contains_tensor(data: Any) -> bool:
-    return isinstance(data, list) and (data[:1] == ["tensor"] or any(map(_contains_tensor, data)))

@@ -3,6 +3,7 @@
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import MAX_SILENT_RERUNS, Committer
+from livestage.coordinator.leader.compute_upgrade import ComputeUpgrade
 from livestage.coordinator.leader.fleet import Fleet, WorkerState, count_hosts
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.schema import StoredState
@@ -35,6 +36,7 @@ class Health:
         fleet: Fleet,
         clock: StepClock,
         committer: Committer,
+        upgrade: ComputeUpgrade,
     ) -> None:
         self._context = context
         self._state = state
@@ -42,6 +44,7 @@ class Health:
         self._fleet = fleet
         self._clock = clock
         self._committer = committer
+        self._upgrade = upgrade
         self._waiting_time = self._batch_time = context.get_time()
         """Since when the next step has had no reason not to commit, and when its batch was last available."""
         self._waiting_key = (0, 0)
@@ -53,6 +56,8 @@ class Health:
             lost := [index for index, stage in enumerate(stages) if not stage.get_live_holders()]
         ):
             return self._find_stage_loss(lost)
+        if (error := self._upgrade.get_error()) is not None:
+            return self._create_halt(HaltReason.UPGRADE_REFUSED, [], [], error)
         for index, stage in enumerate(stages):
             holders = stage.get_live_holders()
             failures = [(w, failure) for w in holders if (failure := get_current_failure(w, self._state))]

@@ -118,11 +118,8 @@ class Identifier:
         rules: Rules,
         report: Callable[[str], None],
     ) -> None:
-        self._heads = index.heads
-        self._positions = positions
-        self._declarations = declarations
-        self._rules = rules
-        self._report = report
+        self._heads, self._positions = index.heads, positions
+        self._declarations, self._rules, self._report = declarations, rules, report
         self._records = dict(index.records)
         """As they were before this scan."""
         self._unseen_partitions = positions.keys() - self._heads.keys()
@@ -239,10 +236,9 @@ class Identifier:
     def _identify_successor(self, name: str, probe: Probe, partition: str) -> Decision:
         """The file is the only one with the partition's rows."""
         is_related, earlier_names = self._is_related(name, partition), self._earlier_names.get(partition, [])
-        is_explained = bool(earlier_names) or partition in self._unseen_partitions
+        is_explained = (is_unseen := partition in self._unseen_partitions) or bool(earlier_names)
         if self._heads.get(partition) != 0:
-            is_explained = is_related or self._is_renamed(name, probe, partition)
-            is_explained |= partition in self._unseen_partitions
+            is_explained = is_related or is_unseen or self._is_renamed(name, probe, partition)
         elif not (self.rotations.is_rotated(name) or self._has_time(probe, partition)):
             is_explained &= not all(map(self.rotations.is_rotated, earlier_names))
         if self._rules.is_strict and not is_explained:

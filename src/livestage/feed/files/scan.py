@@ -6,7 +6,7 @@ import os
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
-from functools import cached_property, partial
+from functools import cache, partial
 
 from msgspec import structs
 
@@ -73,7 +73,7 @@ class Scan:
         self._positions = positions
         self._history = history
         self._records = history.index.records
-        self._offsets = set(offsets)
+        self._offsets, self._list_written_paths = set(offsets), cache(access.list_written_paths)
         self._stable_time_ns = time.time_ns() - TIMESTAMP_RESOLUTION_S * 1e9
         options, report = source.options, source.notices.report_once
         rules = identity.Rules(options.is_strict(), source.schema.identity == "path", options.should_follow)
@@ -331,11 +331,7 @@ class Scan:
             return True
         if self._source.options.should_follow or not access.wait_until_settled(file):
             return False
-        return os.path.realpath(file.path) not in self._written_paths
-
-    @cached_property
-    def _written_paths(self) -> set[str]:
-        return access.list_written_paths()
+        return os.path.realpath(file.path) not in self._list_written_paths()
 
     def _create_scanner(self, name: str, is_quiet: bool) -> FileScanner:
         reader = self._source.create_reader(name, is_quiet, self._default_headers[name])
