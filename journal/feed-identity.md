@@ -35,13 +35,20 @@ A file is named after its first row, and a chained XXH3 of its rows proves that 
 
 The first guess was that identity needs neither names nor times. With that version, these situations of the old tests lost rows without an error: equal files of two
 cabinets, one-row files with equal values, and the rotated parts of an idle port. So names and times remain, but only to reject a match that the rows allow, or to choose
-among several. No inode identifies a file.
+among several. No inode identifies a file. It only has to agree if a file has both grown and got an unrelated name: without that, an idle port's file that replaced
+another's between two runs lost its rows.
 
-One protection is gone. `4c704af5` kept checksums of some windows of lines, and so refused a copy without its first rows beside the intact original, if their names were related.
-Such a file is now new. Finding it always needs a hash of every row that was ever fed, and equal rows are valid data. The copy is still refused if it replaces the original.
+`4c704af5` kept checksums of some windows of lines, to refuse a copy without its first rows beside the intact original. That needs no stored data, since the original exists:
+if a part appears although its current file was not rotated, the feed searches that file for the part's first two rows. Refusing every such part was simpler, but stops a
+transfer of history that copies `a.csv` first.
 
 ## What failed
 
+- A name with other rows was always in doubt if its earlier rows were gone. Under logrotate's `rotate N`, that is what happens to `a.csv.2` once a feed misses over N/2 rotations:
+  50 of 60 random schedules with up to N rotations between runs were refused. Such a name is now new if later rows have moved to an older part. If no fed part is left, the feed still stops, since a
+  whole part may have been deleted unread.
+- The digest first had each value in its column's type. A code such as `8a` makes a numeric column text, so all files counted as edited, and after a rotation `--continue-file`
+  skipped another file's count. A type that was proposed anew after a lost state file made a moved file new. A plain number in text now has the number's digest.
 - The first probe stopped at the scanner's position, which is ahead of the chunk that it has yielded. A file with a header above each row was refused. A feed that
   `4c704af5` had started showed it.
 - A listing misses a file that is renamed during it. The feed took that for a deletion, and later refused the file. It now lists again before it forgets a name.

@@ -281,7 +281,7 @@ class Scan:
         if is_excerpt or self._source.is_fed_earlier(self.files[name]):
             raise SourceChangedError(f"{name} starts with rows that were fed", f"Delete them, {remedy}")
 
-    def _iterate_row_pairs(self, name: str) -> Iterator[tuple[bytes, bytes]]:
+    def _iterate_row_pairs(self, name: str) -> Iterator[tuple[bytes, ...]]:
         chunks = self._create_scanner(name, is_quiet=True).iterate_chunks(self.files[name])
         return itertools.pairwise(row for chunk in chunks for row in list_row_values(chunk.rows))
 
