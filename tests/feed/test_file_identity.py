@@ -350,11 +350,11 @@ def test_changed_column_option_repeats_no_row_after_a_rotation(trial):
     assert len(trial.cluster.batches) == 6
 
 
-def test_changed_column_type_is_refused_and_is_not_stored(trial):
+def test_ignoring_a_fed_column_is_refused_and_is_not_stored(trial):
     path = trial.write_rows("a.csv", 0, 10)
     trial.run_feed()
     with pytest.raises(SourceChangedError, match=r"--continue-file a\.csv"):
-        trial.run_feed(columns={"time": Role.TEXT})
+        trial.run_feed(columns={"time": Role.IGNORE})
     append_text(path, format_rows(10, 12))
     trial.run_feed()
     assert trial.list_indices() == list(range(12))

@@ -92,6 +92,7 @@ def test_short_stale_file_of_a_mirror_is_not_fed_after_its_rotated_part_is_delet
     path = trial.write_rows("a.csv.1", 0, 10)
     trial.run_feed()
     path.unlink()
+    os.utime(trial.spool / "a.csv", (0, 1))  # The feed does not open a file whose signature is unchanged.
     with pytest.raises(SourceChangedError, match=r"--continue-file a\.csv"):
         trial.run_feed()
     trial.run_feed(continued_files=["a.csv"])

@@ -182,7 +182,7 @@ class Scan:
         end = None
         for chunk in scanner.iterate_chunks(file):
             record_digests(chunk)
-            if scanner.head.offset and chunk.get_position().offset >= max(digests):
+            if scanner.head.offset and chunk.get_position().offset > max(digests):
                 break
         else:
             end = scanner.position
