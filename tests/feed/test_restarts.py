@@ -345,10 +345,10 @@ def test_new_rows_that_are_read_before_the_lost_observations_get_their_batches(t
 
 def test_cursor_has_the_documented_digests(trial):
     """Jobs store them, so a later release must compute the same ones."""
-    (trial.spool / "a.csv").write_text("value,site,load\n1000,x,\n1001,y,0.5\n")
-    trial.run_feed(rows_per_batch=2)
-    first = xxhash.xxh3_64_intdigest(struct.pack("<3d", math.nan, 1000, 0) + b"\xffx")
-    second = xxhash.xxh3_64_intdigest(struct.pack("<3d", 0.5, 1001, 0) + b"\xffy", first)
+    (trial.spool / "a.csv").write_text("value,site,load\n1000,x,\n1001,07,0.5\n")
+    trial.run_feed(rows_per_batch=2, columns={"site": Role.TEXT})
+    first = xxhash.xxh3_64_intdigest(struct.pack("<4d", math.nan, math.nan, 1000, 0) + b"\xff\xffx\xff")
+    second = xxhash.xxh3_64_intdigest(struct.pack("<4d", 0.5, 7, 1001, 0) + b"\xff\xff\xff", first)
     total = xxhash.xxh3_64_intdigest(f"{first:016x} 2 {second}".encode())
     expected = ["rows/1", total, {f"{first:016x}": [2, second, "a.csv"]}]
     assert json.loads(read_cursor(trial.cluster.batches[0])) == expected
