@@ -316,8 +316,8 @@ def test_column_becomes_text_after_a_rotation_and_in_the_rows_that_await_a_batch
 
 
 def test_moved_file_is_recognized_after_a_lost_state_file_although_its_text_now_looks_numeric(trial):
-    (trial.spool / "a.csv").write_text("value,code\n" + format_codes(0, 3, "north"))
-    (trial.spool / "b.csv").write_text("value,code\n" + format_codes(3, 6, "8"))
+    (trial.spool / "a.csv").write_text("value,code\n" + format_codes(0, 4, "7a"))
+    (trial.spool / "b.csv").write_text("value,code\n" + format_codes(4, 6, "8"))
     trial.run_feed()
     (trial.spool / "a.csv").unlink()
     (trial.spool / "b.csv").rename(trial.spool / "zold" / "b.csv")

@@ -53,6 +53,7 @@ class FileRecord(Struct, frozen=True, array_like=True):
     partition: str
     modification_time_ns: int
     inode: int
+    size: int
     header: tuple[str, ...] | None
     is_link: bool
     end: Position | None = None
@@ -126,7 +127,7 @@ class Identifier:
         """The index was lost, or is older than these."""
         for partition, position in positions.items():
             if partition in self._unseen_partitions:
-                self._records[position.name] = FileRecord(partition, 0, 0, None, False)
+                self._records[position.name] = FileRecord(partition, 0, 0, 0, None, False)
         self._earlier_names: dict[str, list[str]] = {}
         for name, record in self._records.items():
             self._earlier_names.setdefault(record.partition, []).append(name)
@@ -312,7 +313,7 @@ class Identifier:
         return is_decided and self._has_rows(probe, partition)
 
     def _fits_name(self, name: str, probe: Probe, partition: str) -> bool:
-        last_name = self._positions[partition].name
+        offset, _, last_name = self._positions[partition]
         earlier_names, holders = self._earlier_names.get(partition, []), self._holders.get(partition, [name])
         if self._rules.is_name_required:
             own_name = earlier_names[0] if len(earlier_names) == 1 else last_name
@@ -323,18 +324,16 @@ class Identifier:
             return is_same_stem or (holders[0] == name and self._is_related(name, partition))
         if self._heads.get(partition) != 0 or self._is_related(name, partition):
             return True
-        is_renamed = self._has_grown(probe, partition) or self._is_renamed(name, probe, partition)
+        has_grown = probe.end is None or probe.end.offset > offset
+        is_renamed = has_grown or self._is_renamed(name, probe, partition)
         return bool(earlier_names) and holders[0] == name and is_renamed
 
     def _is_renamed(self, name: str, probe: Probe, partition: str) -> bool:
         """A renaming keeps the time, or the inode of a file that has grown. A mirror can shift all names."""
-        earlier_names = self._earlier_names.get(partition, [])
-        has_inode = any(self._records[n].inode == self._files[name].signature.inode for n in earlier_names)
-        is_kept = self._has_time(probe, partition) or (has_inode and self._has_grown(probe, partition))
-        return is_kept or any(map(self._files.__contains__, earlier_names))
-
-    def _has_grown(self, probe: Probe, partition: str) -> bool:
-        return probe.end is None or probe.end.offset > self._positions[partition].offset
+        earlier_names, (inode, size, _) = self._earlier_names.get(partition, []), self._files[name].signature
+        records = (self._records[earlier_name] for earlier_name in earlier_names)
+        has_grown = any(record.inode == inode and record.size < size for record in records)
+        return has_grown or self._has_time(probe, partition) or any(n in self._files for n in earlier_names)
 
     def _has_time(self, probe: Probe, partition: str) -> bool:
         records = (self._records[name] for name in self._earlier_names.get(partition, ()))

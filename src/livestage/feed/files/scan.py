@@ -182,7 +182,7 @@ class Scan:
         end = None
         for chunk in scanner.iterate_chunks(file):
             record_digests(chunk)
-            if scanner.head.offset and chunk.get_position().offset > max(digests):
+            if scanner.head.offset and chunk.get_position().offset >= max(digests):
                 break
         else:
             end = scanner.position
@@ -220,8 +220,8 @@ class Scan:
             if decision.skipped_count:
                 yield self._create_start_chunk(name, decision)
         scanner, start = item.scanner, self._positions.get(item.partition, Position())
-        header, inode = self._headers[name], file.signature.inode
-        record = FileRecord(item.partition, file.modification_time_ns, inode, header, file.is_link)
+        header, (inode, size, _) = self._headers[name], file.signature
+        record = FileRecord(item.partition, file.modification_time_ns, inode, size, header, file.is_link)
         self._records[name], error = record, FileChangedError(f"{name} was rewritten while it was read")
         for chunk in skip_rows(self._iterate_chunks(name, item, start), start, error):
             if not item.partition.startswith(get_key(scanner.first_digest or 0)):
