@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livestage.feed.schema import SchemaError, format_setting
-from livestage.forecasting.series import MIN_CONFLICT_COUNT, FloatArray
+from livestage.forecasting.series import MIN_CONFLICT_COUNT, FloatArray, Grid
 
 WINDOW_LENGTH = 48
 MAX_COLLISION_SHARE = 0.4
@@ -29,8 +29,8 @@ def compute_file_label(stem: str) -> int:
     return device % STEM_LABEL_COUNT * STEM_LABEL_COUNT + file % STEM_LABEL_COUNT
 
 
-def check_files(name: str, offsets: FloatArray, values: FloatArray, file_labels: NDArray[np.uint32]) -> None:
-    """Refuse files that have different values in one slot, or that take turns. `offsets` are the slots.
+def check_files(name: str, grid: Grid, values: FloatArray, file_labels: NDArray[np.uint32]) -> None:
+    """Refuse files that have different values in one slot, or that take turns.
 
     Exports that overlap agree, apart from their rounding and from a few revised rows.
     """
@@ -38,7 +38,7 @@ def check_files(name: str, offsets: FloatArray, values: FloatArray, file_labels:
     if np.count_nonzero(is_switch) < MIN_CONFLICT_COUNT:
         return
     is_turn = _mark_returns(file_labels) | _mark_returns(file_labels // STEM_LABEL_COUNT)
-    if _is_dense(is_switch & _mark_distinct(values) & (is_turn | (np.diff(offsets) == 0))):
+    if _is_dense(is_switch & _mark_distinct(grid.times, values) & (is_turn | (np.diff(grid.offsets) == 0))):
         raise SchemaError(
             f"several files have different values of series {name} in the same period. They are separate "
             "series (--id-column file, with the other ids), or parts of one (--merge-files)",
@@ -58,7 +58,7 @@ def check_slots(name: str, times: FloatArray, offsets: FloatArray, values: Float
     differences, is_repeat = np.abs(np.diff(values)), np.diff(times) == 0
     slot_differences = np.abs(np.diff(values[np.append(True, ~is_shared)]))
     is_jump = differences > MIN_JUMP_RATIO * (slot_differences.mean() if len(slot_differences) else 0)
-    is_collision = _mark_distinct(values) & (is_repeat | (is_shared & is_jump))
+    is_collision = _mark_distinct(times, values) & (is_repeat | (is_shared & is_jump))
     if _is_dense(is_collision) and (
         np.ptp(times[1:][is_collision]) > CLOCK_CHANGE_S or is_shared.mean() > 1 / 3
     ):
@@ -71,10 +71,15 @@ def check_slots(name: str, times: FloatArray, offsets: FloatArray, values: Float
         )
 
 
-def _mark_distinct(values: FloatArray) -> NDArray[np.bool_]:
-    """Mark the consecutive values that differ by more than their rounding."""
-    differences, is_integer = np.abs(np.diff(values)), values == np.rint(values)
-    is_rounded = (differences < 1) & (is_integer[1:] != is_integer[:-1])
+def _mark_distinct(times: FloatArray, values: FloatArray) -> NDArray[np.bool_]:
+    """Mark the later values that differ from an earlier one by more than their rounding.
+
+    The values of one time are sorted, so adjacent ones are close if there are many. Each is compared with
+    the first of its time, and that with its predecessor.
+    """
+    earlier = values[np.minimum(np.searchsorted(times, times[1:]), np.arange(len(times) - 1))]
+    differences = np.abs(values[1:] - earlier)
+    is_rounded = (differences < 1) & ((values[1:] % 1 == 0) != (earlier % 1 == 0))
     return np.asarray((differences > MAX_ROUNDING_ERROR * np.abs(values[1:])) & ~is_rounded)
 
 

@@ -230,7 +230,7 @@ class SeriesDataset:
         interval = schema.interval and schema.interval / (scale.unit_s if scale else 1)
         grid = create_grid(name, times, scale, interval)
         if schema.file_id is None:
-            collisions.check_files(name, grid.offsets, values, file_labels)
+            collisions.check_files(name, grid, values, file_labels)
         if schema.duplicates == "limit" and (schema.file_id is not False or not np.ptp(file_labels)):
             collisions.check_slots(name, times, grid.offsets, values)
         return grid, values

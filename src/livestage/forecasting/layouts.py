@@ -17,7 +17,7 @@ from livestage.feed.proposer.summaries import select_required_column
 from livestage.feed.rows import Rows
 from livestage.feed.schema import INDEX_FORMAT, Role, Schema
 from livestage.forecasting.export_labels import propose_label_roles
-from livestage.forecasting.time_columns import propose_times
+from livestage.forecasting.time_columns import has_evident_dates, propose_times
 
 
 class SampleRows(NamedTuple):
@@ -49,7 +49,11 @@ def _propose_layout(sample: LayoutSample, schema: Schema) -> Schema:
         is_named = name in (*(schema.id_columns or ()), *(schema.value_columns or ()))
         is_other_time = TIME_NAME.fullmatch(name.removesuffix("_raw")) and name != "slot"
         has_title = layout.header[layout.names.index(name)]
-        if not is_named and name not in roles and (is_other_time or not has_title or sample.has_dates(name)):
+        if (
+            not is_named
+            and name not in roles
+            and (is_other_time or not has_title or has_evident_dates(sample, name))
+        ):
             roles[name] = Role.IGNORE
         if is_other_time and len(names) == 1 and not sample.has_dates(name):
             roles[name] = Role.VALUE  # Such as the `time_ms` of a ping.

@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec import structs
 
+from livestage.feed.csv_reader.numbers import MISSING_CELL
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.names import CALENDAR_NAME, COMMENT_NAME, TIME_NAME
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, LayoutSample
@@ -35,8 +36,8 @@ MIN_LARGE_SAMPLE_BYTES = MAX_SAMPLE_BYTES // 16
 MIN_RECURRING_SHARE = 0.5
 
 _ID_NAME = re.compile(
-    r".*_(id|name)|id_.*|id|name|metric|direction|interface|location|region|ip|address|"
-    r"(series|cell|square|site|station|sensor|host|server|node|device|link|router|cabinet|item)(id|name)?"
+    r".*_(id|name)|id_.*|id|name|metric|direction|location|region|ip|address|(series|cell|square|site|"
+    r"station|sensor|host|server|node|device|interface|link|router|cabinet|item)(id|name)?"
 )
 _TAG_NAME = re.compile(
     r"((src|dst|source|destination|switch)_?)?(port|vlan|sector|shard|partition|if_?index)"
@@ -167,7 +168,7 @@ def _find_named_kind(table: Table, name: str) -> _Kind:
     filled_share = table.compute_share(name, ".")
     if _TEXT_TAG_NAME.fullmatch(name) and filled_share:
         return _Kind.TAG if filled_share >= 0.5 else _Kind.LABEL
-    if not filled_share:
+    if table.compute_share(name, MISSING_CELL) == 1:
         return _Kind.LABEL if is_description(name) else _Kind.EMPTY
     # The reader names the cells that keep it from being numeric.
     return _Kind.VALUE if table.compute_share(name, _NUMBER) > filled_share / 2 else _Kind.LABEL

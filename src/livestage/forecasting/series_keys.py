@@ -141,6 +141,8 @@ def get_file_stem(rows: Rows) -> str:
 
 def get_id_kind(column: str) -> str:
     """Return what the ids identify: `cell`, `cell_id` and `CellName` are the same kind."""
+    if METRIC_KIND.fullmatch(column):
+        return column
     return column.removeprefix("id_").removesuffix("id").removesuffix("name").rstrip("_") or column
 
 

@@ -30,12 +30,14 @@ from livestage.feed.schema import (
 )
 
 MAX_CLOCK_ROW_COUNT = 200_000
+MAX_TIMES_PER_DATE = 2
 MIN_CLOCK_ADVANCE_SHARE = 0.75
 """Of the rows that repeat the date of their series. The start of a peak has about 1/2."""
 MIN_REPEATED_DATE_SHARE = 0.4
 """Two polls a day have 1/2."""
 
 _COMPACT_CLOCK = re.compile(r"([01]?\d|2[0-3])([0-5]\d){1,2}")
+_SHORT_DATE = re.compile(r"\d\d?[-/.]\d\d?[-/.]\d\d")
 _CLOCK_PART = re.compile(r"\d\d?")
 _REGION_CODE = re.compile(r"[CEMP]T")
 """A country or a state, and also a North American time zone."""
@@ -58,8 +60,6 @@ def propose_times(sample: LayoutSample, schema: Schema) -> Layout:
         raise SchemaError(f"{source_name} lacks the time's columns {absent}, and has {list(layout.names)}")
     locate, others = partial(sample.locate_cell, name), [item for item in others if item != name]
     layout = structs.replace(layout, time_column=name)
-    if layout.has_time_ranges is None:
-        layout = structs.replace(layout, has_time_ranges=detect_time_ranges(sample.get_cells(name), locate))
     if layout.time_formats is None:
         formats = propose_time_formats(name, sample.list_columns(name), layout, schema.date_order, locate)
         layout = structs.replace(layout, time_formats=formats)
@@ -70,10 +70,21 @@ def propose_times(sample: LayoutSample, schema: Schema) -> Layout:
             )
         if layout.zone_column is None:
             layout = structs.replace(layout, zone_column=_select_zone_column(sample, layout, others, schema))
+    if layout.has_time_ranges is None:
+        clocks = list(map(sample.get_cells, layout.clock_columns or ()))
+        cells = times.join_time_cells(sample.get_cells(name), clocks, None)
+        layout = structs.replace(layout, has_time_ranges=detect_time_ranges(cells, locate))
     if layout.has_recent_times is None and layout.time_formats != (INDEX_FORMAT,):
         values = times.parse_times(sample.get_cells(name), times.TimeNotation(layout, "UTC", "UTC"))
         layout = structs.replace(layout, has_recent_times=has_recent_times(values) or None)
     return layout
+
+
+def has_evident_dates(sample: LayoutSample, name: str) -> bool:
+    """A port such as 1/1/10 and a version such as 7.2.15 have the form of a date too."""
+    return sample.has_dates(name) and bool(
+        patterns.TIME_WORD.search(name) or not _has_only(sample, name, _SHORT_DATE.fullmatch)
+    )
 
 
 def _has_only(sample: LayoutSample, name: str, is_valid: Callable[[str], object]) -> bool:
@@ -104,15 +115,22 @@ def _find_time_index(sample: LayoutSample, schema: Schema) -> str | None:
 
 
 def _select_time_column(sample: LayoutSample, names: Sequence[str]) -> str:
+    """Dates precede numbers, unless they are far coarser than a Unix time, as a date of installation is."""
+
+    def select_names(candidates: Iterable[str], pattern: re.Pattern[str]) -> list[str]:
+        return [name for name in candidates if _has_only(sample, name, pattern.fullmatch)]
+
+    named = [name for name in names if patterns.TIME_NAME.fullmatch(name) and _has_numbers(sample, name)]
+    dated = [name for name in names if sample.has_dates(name)]
+    if (unix_names := select_names(named, UNIX_TIME)) and set(dated).isdisjoint(named):
+        counts = {name: len(sample.get_cells(name).unique()) for name in (*dated, *unix_names)}
+        dated = [name for name in dated if MAX_TIMES_PER_DATE * counts[name] > counts[unix_names[0]]]
     candidates = (
-        [name for name in names if sample.has_dates(name)]
-        or [name for name in names if patterns.TIME_NAME.fullmatch(name) and _has_numbers(sample, name)]
-        or [
-            n
-            for n in names
-            if patterns.UNIX_TIME_NAME.fullmatch(n) and _has_only(sample, n, UNIX_TIME.fullmatch)
-        ]
-        or [name for name in names if _has_only(sample, name, dates.YEAR_AND_MONTH.fullmatch)]
+        dated
+        or (not unix_names and select_names((name for name in named if "date" in name), dates.COMPACT_DATE))
+        or named
+        or select_names(filter(patterns.UNIX_TIME_NAME.fullmatch, names), UNIX_TIME)
+        or select_names(names, dates.YEAR_AND_MONTH)
     )
     candidates = [name for name in patterns.PREFERRED_TIME_NAMES if name in candidates][:1] or candidates
     if len(candidates) != 1:

@@ -191,7 +191,7 @@ class TableConverter:
                 # Zero is the same in every unit, and is often written without one.
                 self._units[name] = np.where(np.abs(values) > 0, names, np.array(None))
             if is_invalid.any():
-                is_word = is_invalid & (match_cells(cells, r"^\D*$") | bool(layout.has_text_values))
+                is_word = is_invalid & (match_cells(cells, r"^\P{Nd}*$") | bool(layout.has_text_values))
                 message = f"column {name!r} has text such as {{!r}}, and only its numbers are used"
                 self._notices.append((is_word, lambda i: (message.format(cells[i].as_py()[:80]), message)))
                 is_invalid = is_invalid & ~is_word
@@ -204,12 +204,13 @@ class TableConverter:
         readings = numbers.list_readings(quantity[0], decimal, self._layout.delimiter) if quantity else {}
         if len(set(readings.values())) > 1:
             return create_decimal_error()
+        other_role = format_setting(f"columns.{name}", Role.IGNORE if is_series else Role.TEXT)
         if quantity and not readings:
-            return SchemaError(f"does not have the decimal mark {decimal!r} of the other numbers")
+            return SchemaError(f"does not have the decimal mark {decimal!r} of the other numbers", other_role)
         return SchemaError(
             "is not a finite number; correct it, or leave the cell empty",
             format_setting("missing", [*self._schema.missing, cell[:200]]),
-            format_setting(f"columns.{name}", Role.IGNORE if is_series else Role.TEXT),
+            other_role,
         )
 
     def _check_quotes(self) -> None:
@@ -231,13 +232,13 @@ class TableConverter:
         self._problems = self._problems[-2:] + self._problems[:-2]
 
     def _omit_comments(self) -> None:
-        """A line that starts like a comment is a row only if it is valid and its first cell is text."""
+        """A line that starts like a comment is a row only if it is valid, and has more than that cell."""
         texts = self._records.texts
         if not (is_comment := match_cells(texts, headers.COMMENT)).any():
             return
         may_be_row = is_comment & ~np.any([problem.mask for problem in self._problems], axis=0)
         is_quoted = match_cells(texts, r'^\s*"')
-        is_row = may_be_row & np.where(is_quoted, self._records.count_filled_cells(1) > 0, self._has_data)
+        is_row = may_be_row & (self._records.count_filled_cells(len(self._titles) > 1) > 0)
         has_comments = self._schema.has_comments
         self._is_omitted |= is_comment & (~is_row | (~is_quoted & bool(has_comments)))
         if has_comments is None:

@@ -32,7 +32,7 @@ def _compile_patterns(*patterns: str) -> list[re.Pattern[str]]:
     return [re.compile(pattern, re.IGNORECASE | re.ASCII) for pattern in patterns]
 
 
-_UNORDERED_DATE = re.compile(r"(\d\d?)([-/.])(\d\d?)\2(\d{4}|\d\d)(?![\d.])(.*)", re.ASCII)
+_UNORDERED_DATE = re.compile(r"(\d\d?)([-/]|\. ?)(\d\d?)\2(\d{4}|\d\d(?!\.))(?!\.?\d)(.*)", re.ASCII)
 _COMMON_DATES = _compile_patterns(
     rf"(?P<year>\d{{4}})[-/.]{_MONTH}[-/.]{_DAY}(?!\d){_REST}",
     rf"{_PREFIX}{_DAY}[-. ]+{_MONTH_NAME}[-, ]+{_TRAILING_YEAR}{_REST}",
@@ -53,7 +53,7 @@ _CLOCK_AND_ZONE = re.compile(
     r"(?:(?:[-T_:,@\s]|at)*(?P<hour>\d\d?)"
     r"(?:(?P<separator>[-:._h ]?)(?P<minute>\d\d|(?<=[: ])\d)"
     r"(?:(?:(?P=separator)|m)(?P<second>\d\d|(?<=:)\d)(?:[.,](?P<fraction>\d+))?s?)?|h)?"
-    r"(?:\s?(?P<half>[ap])\.?m\b\.?)?"
+    r"(?:\s?(?P<half>[ap])\.?\s?m\b\.?)?"
     r"(?: [-\u2013] (?:[-/.\d]{8,10} )?\d\d?:\d\d(?::\d\d)?(?: ?[ap]m)?)?)?"  # The end of a time range.
     rf"(?:,? {_WEEKDAY})?\s*(?P<zone>.*)",
     re.IGNORECASE | re.DOTALL,

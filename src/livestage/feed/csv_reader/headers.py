@@ -35,8 +35,9 @@ _ROW_COUNT = (
 
 def mark_fillers(records: Records, delimiter: str, skip_lines: Sequence[str]) -> Mask:
     """Mark empty records, InfluxDB's annotations, row counts such as `(96 rows)`, and `skip_lines`."""
-    padding = rf'[\s"\x{ord(delimiter):02x}]*'
-    pattern = rf'(?i)^{padding}$|^#(group|datatype|default)\b|^\s*"?({_ROW_COUNT}){padding}$'
+    delimiter = rf"\x{ord(delimiter):02x}"
+    padding = rf'[\s"{delimiter}]*'
+    pattern = rf'(?i)^{padding}$|^#(group|datatype|default){delimiter}|^\s*"?({_ROW_COUNT}){padding}$'
     try:
         return match_cells(records.texts, "|".join(f"(?:{item})" for item in (pattern, *skip_lines)))
     except pa.ArrowInvalid as error:

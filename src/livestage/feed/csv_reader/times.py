@@ -129,7 +129,7 @@ def _parse_text(cell: str, time_format: str, notation: TimeNotation) -> float:
             raise SchemaError("may end with a time range or a UTC offset", *settings)
         cell = match[1] if notation.layout.has_time_ranges else cell
     if time_format == "date":
-        orders = DATE_ORDERS if re.match(r"\d\d?[-/.]\d", cell) else DATE_ORDERS[:1]
+        orders = DATE_ORDERS if re.match(r"\d\d?[-/.] ?\d", cell) else DATE_ORDERS[:1]
         readings = {parsed: order for order in orders if (parsed := parse_date(cell, order))}
         if len(readings) > 1:
             raise create_order_error("is a date with several readings", list(readings.values()))

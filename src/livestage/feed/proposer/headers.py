@@ -53,6 +53,8 @@ class FoundHeader(NamedTuple):
     is_line_needed: bool = False
     """A title may be a valid row, so the names alone do not tell the reader where the rows start."""
     ambiguity: SchemaError | None = None
+    may_be_title: bool = False
+    """It is above a few lines of text, which further lines can show to be titles or units."""
 
 
 class _Table(NamedTuple):
@@ -123,14 +125,16 @@ def _match_header(
     is_table = set(first.kinds[1:]) == {"text"} and all(len(row.cells) == len(first.cells) for row in others)
     if not is_table or first.has_data or headers.is_empty_export("\n".join(line.text for line in lines)):
         return None
-    return FoundHeader(delimiter, tuple(first.cells), first.number)
+    may_be_title = len(others) < MIN_TABLE_ROW_COUNT
+    return FoundHeader(delimiter, tuple(first.cells), first.number, may_be_title=may_be_title)
 
 
 def _is_text_table(lines: list[_Line]) -> bool:
     """Whether most lines are rows of text, so that a number such as `5 stars` is one of their cells."""
     width = len(lines[-1].cells)
     texts = [line for line in lines if line.kinds == ["text"] * width and line.cells != lines[0].cells]
-    return len(texts) > max(MIN_TABLE_ROW_COUNT, sum(line.has_data for line in lines))
+    min_count = 0 if lines[-1] in texts else MIN_TABLE_ROW_COUNT
+    return len(texts) > max(min_count, sum(line.has_data for line in lines))
 
 
 def _select_table(source_name: str, delimiter: str, lines: list[_Line], tables: list[_Table]) -> FoundHeader:
@@ -162,7 +166,7 @@ def _select_table(source_name: str, delimiter: str, lines: list[_Line], tables: 
             format_setting("header_line", header.number),
         )
     is_line_needed = not evident and any(i.number < header.number and _is_row_like(i, rows) for i in lines)
-    units += [line for line in lines if header.number < line.number < rows[0].number and _has_brackets(line)]
+    units += [line for line in lines if header.number < line.number < rows[0].number and _is_decoration(line)]
     texts = tuple(line.text for line in units)
     return FoundHeader(delimiter, tuple(header.cells), header.number, texts, is_line_needed, ambiguity)
 
@@ -174,15 +178,18 @@ def _list_tables(lines: list[_Line]) -> list[_Table]:
             blocks.append(([], []))
         blocks[-1][line.has_data].append(line)
     tables: list[_Table] = []
-    for texts, rows in blocks:
+    for (texts, rows), (_, earlier_rows) in zip(blocks, [([], []), *blocks], strict=False):
         count = len(tables)
         if indices := [index for index, line in enumerate(texts) if rows and _is_header_of(line, rows)]:
-            tables.append(_Table(texts[indices[-1]], texts[: indices[-1]], rows))
+            # Units may leave columns empty. The header above them may have numbers as titles.
+            numeric = [] if _has_titles(texts[0], rows[0]) else earlier_rows[-1:]
+            tables.append(_Table(texts[indices[-1]], numeric + texts[: indices[-1]], rows))
         # A wide table may have numbers as titles.
         for index, line in enumerate(rows[:-1]):
             is_row = bool(tables) and len(tables[-1].header.cells) == len(line.cells)
-            is_named = not index and len(tables) > count and any(map(_is_time_name, line.cells))
-            if (is_named or not is_row) and _is_header_of(line, rows[index + 1 :]):
+            if not index and len(tables) > count:
+                is_row &= _has_titles(tables[-1].header, line) and not any(map(_is_time_name, line.cells))
+            if not is_row and _is_header_of(line, rows[index + 1 :]):
                 if len(tables) > count:
                     tables[-1] = tables[-1]._replace(rows=rows[:index])
                 tables.append(_Table(line, [], rows[index + 1 :]))
@@ -232,11 +239,10 @@ def _has_unit_form(line: _Line) -> bool:
     return not line.has_data and (len(set(cells)) < len(cells) or not all(c[:1].isalpha() for c in cells))
 
 
-def _has_brackets(line: _Line) -> bool:
-    return (
-        all(kind == "missing" or cell[0] in "([" for cell, kind in zip(line.cells, line.kinds, strict=True))
-        and "text" in line.kinds
-    )
+def _is_decoration(line: _Line) -> bool:
+    """Whether `line` has only units in brackets, or is the rule that SQL clients write below a header."""
+    starts = {cell[0] for cell in line.cells if not is_missing(cell)}
+    return bool((starts and starts <= set("([")) or re.fullmatch(r"(?=.*---)\W*", line.text))
 
 
 def _has_unit_cells(line: _Line, rows: Sequence[_Line]) -> bool:
@@ -255,7 +261,7 @@ def _select_header_line(table: _Table) -> tuple[_Line, list[_Line], _Line | None
             break
         time_indices = [index for index, title in enumerate(upper.cells) if _is_time_name(title)]
         has_time_name = any(TIME_WORD.search(name) for name in _get_names(header))
-        if not (_has_unit_form(header) and not has_time_name):
+        if not _has_unit_form(header) or (has_time_name and _has_titles(header, rows[0])):
             if not (is_adjacent and time_indices) or _has_unit_form(upper):
                 break
             if not _are_units(header.cells, time_indices):

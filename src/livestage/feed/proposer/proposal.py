@@ -98,12 +98,8 @@ def _propose_row_layout(sample: LayoutSample, schema: Schema) -> Schema:
         )
         summary_rows = propose_summary_rows(sample, layout.required_column)
         # A stated column of text has categories.
-        if (
-            summary_rows is None
-            and stated_roles.get(layout.names[0]) is Role.TEXT
-            and len(schema.layouts) == 1
-        ):
-            summary_rows = "keep"
+        if stated_roles.get(layout.names[0]) is Role.TEXT and len(schema.layouts) == 1:
+            summary_rows = summary_rows or "keep"
         layout = structs.replace(layout, summary_rows=layout.summary_rows or summary_rows)
     sample.layout = layout
     return schema
@@ -136,16 +132,14 @@ def _infer_row_role(sample: LayoutSample, name: str) -> Role:
         return Role.TIME
     if is_comment:
         return Role.NUMBER if kinds.keys() == {"number"} else Role.TEXT
-    return (
-        Role.NUMBER
-        if 2 * kinds["number"] >= kinds.total() - kinds["label"] * bool(kinds["number"])
-        else Role.TEXT
-    )
+    cell_count = kinds.total() - kinds["label"] * bool(kinds["number"])
+    return Role.NUMBER if 2 * kinds["number"] >= cell_count else Role.TEXT
 
 
 def propose_decimal(sample: LayoutSample, names: Sequence[str]) -> str | None:
     """Return the mark that most deciding cells have, or `None` if there are none or the files differ."""
-    delimiter, votes, ambiguous = sample.layout.delimiter, [Counter[str]() for _ in sample.tables], None
+    delimiter, votes = sample.layout.delimiter, [Counter[str]() for _ in sample.tables]
+    ambiguous: list[tuple[Counter[str], str, str]] = []
     for name in names:
         for counts, cells in zip(votes, sample.list_columns(name), strict=True):
             if delimiter == ",":
@@ -158,8 +152,10 @@ def propose_decimal(sample: LayoutSample, names: Sequence[str]) -> str | None:
                 if len(readings) == 1:
                     counts.update(readings.keys())
                 elif len(set(readings.values())) > 1:
-                    ambiguous = ambiguous or (name, cell)
+                    ambiguous.append((counts, name, cell))
     marks = {counts.most_common(1)[0][0] for counts in votes if counts.total()}
-    if ambiguous and not marks:
-        raise create_decimal_error(sample.locate_cell(*ambiguous), SampleTooSmallError)
+    # A file without evidence shares the mark of the others, but they do not show its thousands separator.
+    for counts, name, cell in ambiguous:
+        if not counts.total() and marks.isdisjoint(cell):
+            raise create_decimal_error(sample.locate_cell(name, cell), SampleTooSmallError)
     return marks.pop() if len(marks) == 1 else None

@@ -183,13 +183,15 @@ class Sampler:
             if (header := find_header(file.name, text, self.schema)) is None:
                 self.unread_files.append((file, data, is_end))
                 return
+            if header.may_be_title and not file.is_complete and not self.schema.layouts:
+                cause = f"{file.name} has only a few lines of text, which may be titles"
+                raise SampleTooSmallError(cause, format_setting("header_line", header.line_number))
             self._add_layout(file.name, header)
         if "_time" in text[:MIN_FILE_SAMPLE_BYTES]:
             # Each block of an InfluxDB export has its own header.
             for line in dict.fromkeys(re.findall(r"(?m)^.*\b_time\b.*$", text)):
-                if (header := find_header(file.name, f"{line}\n0\n", Schema())) and is_influx_header(
-                    header.titles
-                ):
+                header = find_header(file.name, f"{line}\n0\n", Schema())
+                if header and is_influx_header(header.titles):
                     self._add_layout(file.name, header)
         reader = CsvReader(file.name, self.schema, Notices(lambda _: None), should_check_titles=False)
         head = text[:MIN_FILE_SAMPLE_BYTES]

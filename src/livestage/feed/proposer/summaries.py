@@ -15,11 +15,12 @@ from livestage.feed.proposer.samples import LayoutSample
 def select_required_column(sample: LayoutSample, names: list[str]) -> str | None:
     """Return the first of `names` that only rows with a label leave empty."""
     labels, indices = _find_labels(sample)
-    is_label = match_cells(labels, SUMMARY_LABEL) | match_cells(sample.texts, TOTAL_CELL)
+    is_label = match_cells(labels, SUMMARY_LABEL) | (is_total := match_cells(sample.texts, TOTAL_CELL))
     for name in names:
         is_empty = match_cells(sample.get_cells(name), "^$")
-        is_other = (indices != sample.layout.names.index(name)).any() or TIME_NAME.fullmatch(name)
-        if is_other and not (is_empty & ~is_label).any():
+        # A `Total` both with and without the cell may be a category.
+        is_other = (indices != sample.layout.names.index(name)).any() and len(set(is_empty[is_total])) < 2
+        if (is_other or TIME_NAME.fullmatch(name)) and not (is_empty & ~is_label).any():
             return name
     return None
 
@@ -31,10 +32,8 @@ def propose_summary_rows(sample: LayoutSample, required_name: str | None) -> Lit
     if required_name:
         is_open = is_label & match_cells(sample.get_cells(required_name), "^$")
         if TIME_NAME.fullmatch(required_name) and not required_name.startswith("end"):
-            is_category = set(labels.filter(is_open).to_pylist()) & set(
-                labels.filter(is_label & ~is_open).to_pylist()
-            )
-            return None if is_category else "skip"
+            untimed, timed = (set(labels.filter(mask).to_pylist()) for mask in (is_open, is_label & ~is_open))
+            return None if untimed & timed else "skip"
     return "keep" if is_open.any() and _are_categories(sample, labels.to_pylist(), is_open) else None
 
 
@@ -44,13 +43,13 @@ def _find_labels(sample: LayoutSample) -> tuple[pa.Array, np.ndarray]:
 
 
 def _are_categories(sample: LayoutSample, labels: list[str], is_open: Mask) -> bool:
-    """A subtotal names the group of the preceding row. Any summary follows several rows, or repeats one."""
+    """A subtotal names another row's group, or is last. A summary follows several rows, or repeats one."""
     numeric = [sample.get_cells(n) for n in sample.layout.names if sample.count_kinds(n)["number"]]
-    may_be_summary, last_indices = False, dict[str, int]()
+    may_be_summary, last_indices, groups = False, dict[str, int](), set(labels)
     for index in np.flatnonzero(is_open).tolist():
         label, match = labels[index], re.match(SUMMARY_LABEL, labels[index])
         if group := match and (match[1] or match[2]):
-            may_be_summary |= index > 0 and group == labels[index - 1]
+            may_be_summary |= group in groups or index == len(labels) - 1 == labels.index(label)
             continue
         distance = index - last_indices.get(label, -3)
         if distance == 1 or (distance == 2 and any(cells[index] != cells[index - 1] for cells in numeric)):

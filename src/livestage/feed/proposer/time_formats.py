@@ -52,8 +52,8 @@ def propose_date_formats(
         return (order,)
     distinct = pa.concat_arrays(columns).unique()
     _check_day_first(distinct.filter(match_cells(distinct, r"^\d\d[-. ]+[A-Za-z]")).to_pylist(), locate)
-    cells = distinct.filter(match_cells(distinct, r"^\d\d?[-/.]\d\d?[-/.]\d")).to_pylist()
-    days = {re.split("[ T,]", cell)[0]: cell for cell in reversed(cells)}
+    cells = distinct.filter(match_cells(distinct, r"^(\d\d?[-/.] ?){2}\d")).to_pylist()
+    days = {re.split(r"(?<=\d\d)\.?[T,]|(?<=\d\d) |(?<=\d{4})\.", cell)[0]: cell for cell in reversed(cells)}
     readings: dict[str, list[object]] = {
         item: [dates.parse_date(day, item) for day in days] for item in dates.DATE_ORDERS
     }
@@ -99,9 +99,8 @@ def propose_time_formats(
     is_known_date = bool(formats)
     number_groups = [pa.concat_arrays(groups[kind]) for kind in ("long", "short") if kind in groups]
     for cells in number_groups:
-        if (
-            found := _propose_number_format(name, cells, layout, order, is_known_date, locate)
-        ) == INDEX_FORMAT:
+        found = _propose_number_format(name, cells, layout, order, is_known_date, locate)
+        if found == INDEX_FORMAT:
             if not formats:
                 return (INDEX_FORMAT,)
             cause = "is an index, but other files with these columns have dates. Write them in one notation"
