@@ -52,6 +52,7 @@ def assert_loads(directory, id_count=1):
     ("header", "row"),
     [
         pytest.param("Result Time,Object Name,1526728261\n,,bit", "{time},ENB1,{load}", id="huawei"),
+        pytest.param("time,4159,5G\n[UTC],[Mbps],[Mbps]", "{time},{load},", id="numeric_titles_and_units"),
         pytest.param(",load,users\n,mean,max\ntime,,", "{time},{load},", id="pandas_aggregates"),
         pytest.param("Sum of load,Column Labels,\nRow Labels,4159,4556", "{time},{load},", id="pivot_table"),
         pytest.param(" time | load\n------+-----", " {time} | {load}", id="psql"),

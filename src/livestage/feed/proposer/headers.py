@@ -4,6 +4,7 @@ The start of a file is a sequence of blocks: records without a number or a date,
 The last block whose text names the columns of its data has the header. Earlier blocks must be titles.
 """
 
+import itertools
 import re
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -177,13 +178,16 @@ def _list_tables(lines: list[_Line]) -> list[_Table]:
         if not blocks or (blocks[-1][1] and not line.has_data):
             blocks.append(([], []))
         blocks[-1][line.has_data].append(line)
+    # A header above units may have numbers as titles. With two cells, it has the form of a parameter.
+    for (_, earlier), (texts, rows) in itertools.pairwise(blocks):
+        cells = earlier[-1].cells
+        if rows and (len(cells) > 2 or _is_time_name(cells[0])) and _is_header_of(earlier[-1], rows):
+            texts.insert(0, earlier.pop())
     tables: list[_Table] = []
-    for (texts, rows), (_, earlier_rows) in zip(blocks, [([], []), *blocks], strict=False):
+    for texts, rows in blocks:
         count = len(tables)
         if indices := [index for index, line in enumerate(texts) if rows and _is_header_of(line, rows)]:
-            # Units may leave columns empty. The header above them may have numbers as titles.
-            numeric = [] if _has_titles(texts[0], rows[0]) else earlier_rows[-1:]
-            tables.append(_Table(texts[indices[-1]], numeric + texts[: indices[-1]], rows))
+            tables.append(_Table(texts[indices[-1]], texts[: indices[-1]], rows))
         # A wide table may have numbers as titles.
         for index, line in enumerate(rows[:-1]):
             is_row = bool(tables) and len(tables[-1].header.cells) == len(line.cells)
