@@ -63,6 +63,7 @@ def assert_loads(directory, id_count=1):
         ),
         pytest.param("Cas;Hodnota", "{time.day}. {time.month}. {time:%Y %H:%M};{load}", id="czech"),
         pytest.param("Vrijeme;Vrijednost", "{time:%d.%m.%Y. %H:%M};{load}", id="croatian"),
+        pytest.param("timestamp,Datum,load", "{time},{time:%d.%m.%y},{load}", id="second_date"),
         pytest.param("timestamp,firmware,load", "{unix},7.2.15,{load}", id="version"),
     ],
 )
@@ -114,6 +115,22 @@ def test_column_that_is_missing_in_the_sample_has_values_later(tmp_path, cell):
     schema = propose_text(format_export("time,a,b", "{time},{load}," + cell), None, propose_series)
     all_series = load_series(write_export(tmp_path, "time,a,b", "{time},{load},{load}"), schema)
     assert list_values(all_series) == {"a/a": LOADS[0], "a/b": LOADS[0]}
+
+
+def test_growing_file_starts_although_a_flow_is_still_constant():
+    text = format_export("time,load,rx_bytes", "{time},{load},5000")
+    schema = propose_schema([create_sample(text, is_complete=False)], Schema(), Notices(), propose_series)
+    assert schema.columns == {"load": "gauge", "rx_bytes": "value"}
+
+
+def test_order_of_another_file_makes_no_months_of_consecutive_days():
+    files = [
+        create_sample(f"date,load\n{a},1\n{b},2\n")
+        for a, b in [("6/14/2024", "6/15/2024"), ("03/06/2024", "04/06/2024")]
+    ]
+    with pytest.raises(SchemaError, match="'03/06/2024' may have another order"):
+        propose_schema(files, Schema(), Notices())
+    assert propose_schema(files, Schema(date_order="mdy"), Notices()).layouts[0].time_formats == ("mdy",)
 
 
 def test_decimal_point_of_one_file_makes_no_thousands_of_the_commas_in_another():

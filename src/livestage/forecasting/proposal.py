@@ -120,7 +120,10 @@ def propose_series(schema: Schema, layouts: Sequence[LayoutSample], notices: Not
         and min(map(min, kinds.values()), default=None) is _Kind.TAG
     ):
         schema = structs.replace(schema, file_id=True)
-    decided = _decide_metrics(schema, samples, notices, is_first)
+    # A stream does not stop for a metric that its next rows can decide.
+    is_growing = not all(item.file.is_complete for layout in layouts for item in layout.tables)
+    dataset = SeriesDataset(schema, notices, MAX_SAMPLE_BYTES if is_growing else None)
+    decided = _decide_metrics(dataset, samples, is_first)
     roles |= {name: decided.get(f"columns.{name}", role) for name, role in proposed.items()}
     metrics = {key.removeprefix("metrics."): decided[key] for key in decided if key.startswith("metrics.")}
     return structs.replace(schema, columns=roles, metrics=schema.metrics | metrics)
@@ -228,11 +231,9 @@ def _iterate_evident_ids(table: Table, names: list[str], kinds: dict[str, _Kind]
                 yield name
 
 
-def _decide_metrics(
-    schema: Schema, samples: Sequence[SampleRows], notices: Notices, is_first: bool
-) -> dict[str, Role]:
+def _decide_metrics(dataset: SeriesDataset, samples: Sequence[SampleRows], is_first: bool) -> dict[str, Role]:
     """Return the roles of the metrics that have enough observations, by their dotted keys."""
-    dataset = SeriesDataset(schema, notices)
+    schema = dataset.schema
     for rows, cells, *_ in samples:
         columns = {name: cells[name] for name in cells.column_names if schema.columns[name] is Role.ID}
         for name in rows.table.column_names:

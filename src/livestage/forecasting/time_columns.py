@@ -38,6 +38,7 @@ MIN_REPEATED_DATE_SHARE = 0.4
 
 _COMPACT_CLOCK = re.compile(r"([01]?\d|2[0-3])([0-5]\d){1,2}")
 _SHORT_DATE = re.compile(r"\d\d?[-/.]\d\d?[-/.]\d\d")
+_DATE_WORD = re.compile(rf"{patterns.TIME_WORD.pattern}|dat[eau]|fecha")
 _CLOCK_PART = re.compile(r"\d\d?")
 _REGION_CODE = re.compile(r"[CEMP]T")
 """A country or a state, and also a North American time zone."""
@@ -83,7 +84,7 @@ def propose_times(sample: LayoutSample, schema: Schema) -> Layout:
 def has_evident_dates(sample: LayoutSample, name: str) -> bool:
     """A port such as 1/1/10 and a version such as 7.2.15 have the form of a date too."""
     return sample.has_dates(name) and bool(
-        patterns.TIME_WORD.search(name) or not _has_only(sample, name, _SHORT_DATE.fullmatch)
+        _DATE_WORD.search(name) or not _has_only(sample, name, _SHORT_DATE.fullmatch)
     )
 
 

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec import structs
 
 from livestage.feed.csv_reader import dates, times
@@ -62,6 +63,15 @@ def propose_date_formats(
     if differing := [day for i, day in enumerate(days) if len({readings[item][i] for item in orders}) > 1]:
         cause = locate(days[differing[-1]]) + "is a date whose order of day and month is ambiguous"
         raise times.create_order_error(cause, orders, SampleTooSmallError)
+    # Read in the order of another file, the days 1 to 12 of a month are one day in each month.
+    for column in columns if len(orders) == 1 else ():
+        texts = pc.replace_substring_regex(column, r"(\d)[ T,].*", r"\1").unique().to_pylist()
+        parts = [
+            parsed[0] for text in texts if text in days and (parsed := dates.parse_date(text, orders[0]))
+        ]
+        if len(parts) > 1 and len({(item.year, item.day) for item in parts}) == 1 and parts[0].day <= 12:
+            cause = locate(select_probes(column)[0]) + "may have another order than the other files' dates"
+            raise SampleTooSmallError(f"{cause}. If so, convert it", format_setting("date_order", orders[0]))
     return (orders[0] if len(orders) == 1 else "date",)
 
 
