@@ -20,13 +20,14 @@ from livestage.feed.model_updates import check_model_code
 from livestage.protocol import hash_seed
 from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.revisions import create_upgraded_manifest
 from livestage.replay import replay_log
 from livestage.storage.snapshots import write_snapshot
 from tests.commands import ROOT, run_command
 from tests.compute.components import Dense
 from tests.compute.pipeline import LocalPipeline
-from tests.known_bugs.split_models import Sequence
-from tests.known_bugs.test_split_models import BATCHES, create_job
+from tests.compute.split_jobs import BATCHES, create_job
+from tests.compute.split_models import Sequence
 from tests.replay.logs import create_entry, write_log
 
 
@@ -91,9 +92,9 @@ def test_executors_have_the_hash_seed_of_the_job_or_else_of_the_operator(
     assert count_initial_digests(monkeypatch, manifest, seeds) == digest_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release recorded no seed")
 def test_workers_of_an_upgraded_job_with_different_hash_seeds_agree(monkeypatch):
-    assert count_initial_digests(monkeypatch, create_manifest(monkeypatch, "1", "upgraded"), ("1", "2")) == 1
+    legacy = create_manifest(monkeypatch, "1", "legacy")
+    assert count_initial_digests(monkeypatch, create_upgraded_manifest(legacy, legacy, 1), ("1", "2")) == 1
 
 
 def export_by_replay(manifest, directory):
@@ -120,11 +121,11 @@ def test_successor_of_an_export_without_a_hash_seed_has_that_of_its_command(monk
     assert build_manifest(replace(job, initial_snapshot=str(path))).fingerprint["PYTHONHASHSEED"] == "42"
 
 
-@pytest.mark.parametrize(("origin", "expected"), [("new", "42"), ("upgraded", None)])
-def test_update_changes_no_hash_seed(monkeypatch, origin, expected):
+@pytest.mark.parametrize("origin", ["new", "upgraded"])
+def test_update_records_the_hash_seed_that_the_job_has_used(monkeypatch, origin):
     manifest = create_manifest(monkeypatch, "42", origin)
     revised = build_revised_manifest(manifest, manifest.config)
-    assert revised.fingerprint.get("PYTHONHASHSEED") == expected
+    assert revised.fingerprint["PYTHONHASHSEED"] == "42"
 
 
 def test_command_with_another_hash_seed_is_refused(monkeypatch, tmp_path):

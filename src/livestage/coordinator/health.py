@@ -51,7 +51,13 @@ _HALT_ADVICE = {
         "Restore the job's installation on those servers and restart them, or adopt theirs with "
         "`livestage update`. Their disks are kept."
     ),
-    HaltReason.MODEL_ERROR: "Read the traceback. Run `livestage skip-step` to continue without this batch.",
+    HaltReason.MODEL_ERROR: (
+        "Read the traceback. Run `livestage update` with a corrected model, or `livestage skip-step` to "
+        "continue without this batch."
+    ),
+    HaltReason.UPGRADE_REFUSED: (
+        "The job's data is intact. Correct the model, and run `livestage update`. The leader also retries."
+    ),
     HaltReason.VOTES_DISAGREE: (
         "Add a server so that a majority can identify the faulty one, or run `livestage check` to test "
         "whether the model is deterministic."
@@ -331,6 +337,7 @@ def _describe_halt(halt: Halt) -> Condition:
         )
     cause = {
         HaltReason.STAGE_LOST: f"no live server has an up-to-date copy of {format_stages(stages)}",
+        HaltReason.UPGRADE_REFUSED: f"this release cannot continue the model: {halt.detail}",
         HaltReason.MODEL_ERROR: f"model code failed in {format_stages(stages)}",
     }.get(halt.reason, halt.detail)
     message = f"Halted after step {step}: {cause}."
@@ -413,9 +420,6 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
         others = f" {len(faulty) - 1} more have a problem." if len(faulty) > 1 else ""
         message = f"{faulty[0].name} has a problem: {faulty[0].problem}.{others}"
         yield Condition(Kind.WORKER_PROBLEM, WARNING, message, "See `livestage status --workers`.")
-    if facts.compute_upgrade_error is not None:
-        message = f"The job still computes without this release's fixes: {facts.compute_upgrade_error}."
-        yield Condition(Kind.WORKER_PROBLEM, WARNING, message, "Correct that, and run `livestage update`.")
     if quarantined := [worker.name for worker in facts.workers if worker.is_live and worker.is_quarantined]:
         message = f"Quarantined for a wrong result: {format_names(quarantined)}."
         advice = "Test the memory and CPU, then run `livestage uncordon`."

@@ -24,7 +24,7 @@ from livestage.executor.lifetime import STACK_DUMP_SIGNAL, fork_child, ignore_dr
 from livestage.executor.messages import PING
 from livestage.executor.stage_process import run_executor
 from livestage.protocol.errors import LivestageError
-from livestage.protocol.job import JobManifest
+from livestage.protocol.job import COMPUTE_VERSION, JobManifest
 
 _STACK_DUMP_TIMEOUT_S = 0.2
 _MAX_REFUSAL_LENGTH = 8000
@@ -127,7 +127,9 @@ class _Supervisor:
 
 
 def main() -> None:
-    worker_pid, control_descriptor, core_count = map(int, sys.argv[1:])
+    worker_pid, control_descriptor, core_count, compute_version = map(int, sys.argv[1:])
+    if compute_version != COMPUTE_VERSION:
+        sys.exit(f"the worker has compute_version {compute_version}, expected {COMPUTE_VERSION}")
     manifest = msgspec.json.decode(sys.stdin.buffer.read(), type=JobManifest)
     control = socket.socket(fileno=control_descriptor)
     control.set_inheritable(False)

@@ -20,7 +20,7 @@ def get_process_hash_seed() -> str:
 
 
 def get_job_hash_seed(fingerprint: Mapping[str, str]) -> str:
-    """A job that an earlier release started, or its successor, recorded none and keeps each host's."""
+    """A revision of an earlier release may have recorded none, and then has each host's."""
     return fingerprint.get(HASH_SEED_VARIABLE, get_process_hash_seed())
 
 

@@ -11,8 +11,10 @@ import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import JobManifest, LegacyRevision
+from livestage.protocol.hash_seed import HASH_SEED_VARIABLE
+from livestage.protocol.job import COMPUTE_VERSION, JobManifest, LegacyRevision
 from livestage.protocol.records import Revision
+from livestage.protocol.releases import resolve_import_seeds
 
 MAX_PATCH_LENGTH = 8192
 _FIXED_MANIFEST_FIELDS = (
@@ -22,6 +24,7 @@ _FIXED_MANIFEST_FIELDS = (
     "initial_snapshot_digests",
     "initial_snapshot_checksum",
 )
+_UPGRADE_FIELDS = ("legacy_revision", "initial_options_patch", "batch_revision")
 FIXED_JOB_KEYS = (
     "stage_count",
     "seed",
@@ -81,6 +84,36 @@ def describe_legacy_revision(current: JobManifest, options: dict[str, Any]) -> L
     return LegacyRevision(number, _create_patch(options, legacy_options))
 
 
+def create_upgraded_manifest(initial: JobManifest, current: JobManifest, hash_seed: int) -> JobManifest:
+    """Return the revision after `current` that has this release's `compute_version`, and the same model."""
+    config, replace = current.config, msgspec.structs.replace
+    first_options = (
+        UNSET if initial.config.has_compute_fixes else _create_patch(config.options, initial.config.options)
+    )
+    return replace(
+        current,
+        config=replace(
+            config, compute_version=COMPUTE_VERSION, uses_import_seeds=resolve_import_seeds(current)
+        ),
+        fingerprint=current.fingerprint
+        | {HASH_SEED_VARIABLE: current.fingerprint.get(HASH_SEED_VARIABLE, str(hash_seed))},
+        microbatch_count=current.microbatch_count or config.microbatch_count,
+        revision=(current.revision or 0) + 1,
+        legacy_revision=describe_legacy_revision(current, config.options),
+        initial_options_patch=first_options or UNSET,
+        batch_revision=get_batch_revision(current),
+    )
+
+
+def get_batch_revision(manifest: JobManifest) -> int:
+    """Return a revision that builds the batches of `manifest`. The revision of an upgrade changes none."""
+    if manifest.batch_revision is not UNSET:
+        return manifest.batch_revision
+    legacy, revision = manifest.legacy_revision, manifest.revision or 0
+    is_upgrade = legacy is not UNSET and not legacy.options_patch and revision == legacy.number + 1
+    return revision - 1 if is_upgrade else revision
+
+
 def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None:
     for name in names:
         if (value := getattr(new, name)) != (expected := getattr(old, name)):
@@ -92,7 +125,8 @@ def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None
 def describe_changes(old: JobManifest, new: JobManifest) -> list[str]:
     """Return one line for each job key, fingerprint probe and batch tensor that differs."""
     documents = (
-        _create_document(msgspec.structs.replace(item, legacy_revision=UNSET)) for item in (old, new)
+        _create_document(msgspec.structs.replace(item, **dict.fromkeys(_UPGRADE_FIELDS, UNSET)))
+        for item in (old, new)
     )
     return list(_iterate_changes("", *documents))
 

@@ -30,6 +30,7 @@ class HaltReason(enum.Enum):
     INSTALLATION_DIFFERS = "installation_differs"
     """A stage is lost, but a live server that refuses the job has it on disk."""
     MODEL_ERROR = "model_error"
+    UPGRADE_REFUSED = "upgrade_refused"
     VOTES_DISAGREE = "votes_disagree"
     BATCH_UNAVAILABLE = "batch_unavailable"
 
@@ -44,7 +45,7 @@ class Halt(Struct, frozen=True, kw_only=True):
     last_committed_step: int
     last_holders: tuple[str, ...]
     detail: str
-    """The traceback, for `MODEL_ERROR`."""
+    """The traceback, for `MODEL_ERROR`. A worker's error, for `UPGRADE_REFUSED`."""
     loading_stages: tuple[int, ...] = ()
     """For `STAGE_LOST`, those of `stages` that a restarted holder is loading from its disk."""
 
@@ -280,10 +281,8 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     last_spike_step: int | None = None
     retrain_batch_count: int = 0
     """The batches of `rollback --retrain` that the leader has yet to queue."""
-    has_compute_fixes: bool = True
-    """Whether the job has the current `compute_version`."""
-    compute_upgrade_error: str | None = None
-    """Why the workers' last trial of the revision that adds `compute_version` failed."""
+    needs_upgrade: bool = False
+    """Whether the job waits for the revision that gives it this release's `compute_version`."""
 
     def get_worker_hosts(self) -> dict[str, str]:
         return {worker.name: get_host(worker.address) for worker in self.workers}

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant
+from livestage.protocol.hash_seed import get_process_hash_seed
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, ReadRequest, ReportRevocations, Role, View
@@ -385,6 +386,7 @@ class WorkerMachine:
             transfer_s=session.get_transfer_s() if session else {},
             rollback=session.create_rollback_report() if session else None,
             counters=report.counters,
+            hash_seed=int(get_process_hash_seed()),
             passed_probe=self._readiness.passed_probe,
             answered_probe=self._readiness.neighbors.answered_probe,
             reached_holders=self._readiness.neighbors.reached_holders,

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import torch
 from torch import nn
 
+from livestage.compute.partition.outline import first_names
 from livestage.compute.tensors import decode_payload, encode_gradients, encode_payload, read_tensor_bytes
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
@@ -107,8 +108,10 @@ class TiedParameters:
 def tie_parameters(module: nn.Module, stage: int, uses: Iterable[ParameterUse]) -> None:
     """Give `module` its share of the parameters that several stages use. `uses` covers all stages."""
     uses_by_parameter: dict[nn.Parameter, list[ParameterUse]] = {}
+    names = first_names[module] = {}
     for use in uses:
         uses_by_parameter.setdefault(use.parameter, []).append(use)
+        names[use.name] = uses_by_parameter[use.parameter][0].name
     tied = TiedParameters()
     for parameter, group in uses_by_parameter.items():
         name, stages = group[0].name, {use.stage for use in group}
