@@ -155,6 +155,11 @@ def test_number_in_a_short_table_of_text_hides_no_row(index, cell):
     assert read_column(text, "question") == [f"q{row}" for row in range(8)]
 
 
+def test_tab_separated_text_without_quoting_keeps_its_quotes():
+    text = 'label\ttext\n0\t"Down" again\n1\t"Up, ""they"" say"\n'
+    assert read_column(text, "text") == ['"Down" again', 'Up, "they" say']
+
+
 def test_hashtag_is_no_annotation():
     assert read_column("text,label\nup,1\n#group chat,0\n#default route,1\n", "label") == [1, 0, 1]
 

@@ -141,7 +141,10 @@ def _split_quoted_lines(
     try:
         for cells in reader:
             if reader.line_num <= len(lines):
-                rows.append(cells or [""])
+                # Tab-separated text often has no quoting, so a cell may start with a quotation.
+                is_plain = delimiter == "\t" and reader.line_num == line_indices[-1] + 1
+                is_plain = is_plain and has_stray_quote(line := lines[line_indices[-1]], delimiter)
+                rows.append(line.split(delimiter) if is_plain else cells or [""])
                 line_indices.append(reader.line_num)
     except csv.Error as error:
         raise _create_length_error(source_name, first_line_number + line_indices[-1]) from error

@@ -235,9 +235,8 @@ class Sampler:
             try:
                 next(CsvReader(file.name, schema, Notices(lambda _: None)).split_tables(data, is_end), None)
             except UnknownHeaderError:
-                first_lines = [
-                    line[:80] for line in data[:4096].decode(schema.encoding, "replace").splitlines()[:2]
-                ]
+                lines = data[:4096].decode(schema.encoding, "replace").splitlines()
+                first_lines = [line[:80] for line in lines[:2]]
                 raise SchemaError(
                     f"{file.name}: found no line of column names above rows of data. The file starts with "
                     f"{first_lines}. Add a header, or pass --header-line",

@@ -66,9 +66,7 @@ def propose_date_formats(
     # Read in the order of another file, the days 1 to 12 of a month are one day in each month.
     for column in columns if len(orders) == 1 else ():
         texts = pc.replace_substring_regex(column, r"(\d)[ T,].*", r"\1").unique().to_pylist()
-        parts = [
-            parsed[0] for text in texts if text in days and (parsed := dates.parse_date(text, orders[0]))
-        ]
+        parts = [time[0] for day in texts if day in days and (time := dates.parse_date(day, orders[0]))]
         if len(parts) > 1 and len({(item.year, item.day) for item in parts}) == 1 and parts[0].day <= 12:
             cause = locate(select_probes(column)[0]) + "may have another order than the other files' dates"
             raise SampleTooSmallError(f"{cause}. If so, convert it", format_setting("date_order", orders[0]))
@@ -129,10 +127,8 @@ def has_recent_times(values: FloatArray) -> bool:
 def _propose_number_format(
     name: str, cells: pa.Array, layout: Layout, order: DateOrder | None, is_known_date: bool, locate: Locator
 ) -> str:
-    distinct = cells.unique()
-    distinct = distinct.filter(
-        match_cells(distinct, r"^[-+]?[\d.,]") & ~match_cells(distinct, times.PLACEHOLDER)
-    )
+    cells = cells.unique()
+    distinct = cells.filter(match_cells(cells, r"^[-+]?[\d.,]") & ~match_cells(cells, times.PLACEHOLDER))
     if not (probes := select_probes(distinct)):
         return INDEX_FORMAT
 
@@ -141,16 +137,14 @@ def _propose_number_format(
         return times.parse_times(selected, notation)
 
     def fits_all(time_format: str) -> bool:
-        return all(
-            np.isfinite(parse_cells(time_format, pa.array(part))).all() for part in (probes[:5], probes)
-        )
+        parts = (parse_cells(time_format, pa.array(part)) for part in (probes[:5], probes))
+        return all(np.isfinite(values).all() for values in parts)
 
     if not all(map(UNIX_TIME.fullmatch, probes)) and min(map(len, probes)) > 6:
         if np.mean([bool(dates.COMPACT_DATE.fullmatch(cell)) for cell in probes]) >= MIN_FIT_SHARE:
             return "date"
-        if patterns := [
-            item for item in _LONG_NUMBER_PATTERNS if _fits_digits(item, probes) and fits_all(item)
-        ]:
+        patterns = [item for item in _LONG_NUMBER_PATTERNS if _fits_digits(item, probes)]
+        if patterns := list(filter(fits_all, patterns)):
             raise SchemaError(
                 locate(probes[0]) + "may be a date without separators, a Unix time or an index",
                 *(format_setting("time_formats", [item]) for item in (*patterns, "unix", INDEX_FORMAT)),
