@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from torch import nn
 from torch.optim import lr_scheduler
 
+from livestage.compute.manifest import build_manifest
 from livestage.compute.state.attribute_values import MAX_ATTRIBUTE_CHARACTERS
 from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from tests.compute.components import Dense
@@ -319,6 +320,16 @@ def test_unfrozen_stage_joins_the_schedule_of_the_others(tmp_path, history, mode
     pipeline.run_step(FIRST_BATCHES[0])
     rates = [executor.built.state.optimizer.groups[0]["lr"] for executor in pipeline.executors]
     assert rates == pytest.approx([0.1 * 0.9 ** (len(FIRST_BATCHES) + len(LATER_BATCHES) + 1)] * 2)
+
+
+def test_init_accepts_the_successor_of_a_legacy_export_with_a_frozen_stage(tmp_path):
+    job = create_configured_job(FrozenBackbone, is_legacy=True, is_frozen=True, weighs_loss=False)
+    run_steps(FIRST_BATCHES, pipeline := LocalPipeline(job))
+    path = pipeline.export(tmp_path / "full.safetensors", full_state=True)
+    manifest = build_manifest(replace(job, initial_snapshot=str(path), microbatch_count=2))
+    assert manifest.microbatch_count == 2
+    run_steps(LATER_BATCHES, pipeline, successor := LocalPipeline(manifest.config))
+    torch.testing.assert_close(successor.load_weights(tmp_path), pipeline.load_weights(tmp_path))
 
 
 class PlateauBackbone(FrozenBackbone):
