@@ -1,12 +1,15 @@
 """The leader gives a job of an earlier release the current `compute_version`."""
 
+import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from livestage.coordinator.leader.compute_upgrade import MAX_RETRY_INTERVAL_S
+from livestage.protocol.executors import ExecutorExitError
 from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from livestage.protocol.revisions import apply_revision, describe_changes, get_batch_revision
 from livestage.protocol.status import HaltReason
+from tests.simulation.node import CallHangs
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 from tests.simulation.supervision import SimulatedInstallations
@@ -73,3 +76,29 @@ def test_failed_trial_halts_the_job_until_a_later_one_passes(monkeypatch):
         )
         status = simulation.cluster.get_status()
         assert get_last_revision(simulation) and not (status.needs_upgrade or status.halt)
+
+
+@pytest.mark.parametrize("fault", ["hang", "failure"])
+@pytest.mark.parametrize("method", ["find_refusal", "start_standby"])
+def test_trial_of_one_worker_does_not_block_the_upgrade(monkeypatch, method, fault):
+    """Only holders call `start_standby`. The fault is in the first worker that calls `method`."""
+    faulty_installations = []
+
+    def run_trial(installations, revision, *_):
+        if revision is None:
+            return None
+        faulty_installations.append(installations)
+        if installations is not faulty_installations[0]:
+            return None
+        if fault == "hang":
+            raise CallHangs(lambda end_call, repeat_call: None)
+        if method == "start_standby":
+            raise ExecutorExitError("killed by SIGKILL")
+        return "no memory"
+
+    with create_simulation(settings=Settings(step_period_s=2.0)) as simulation:
+        remove_compute_version(simulation)
+        monkeypatch.setattr(SimulatedInstallations, method, run_trial)
+        simulation.start()
+        simulation.wait_until(lambda: simulation.history.commits, 30, "upgrade", "a step")
+        assert faulty_installations and get_last_revision(simulation)

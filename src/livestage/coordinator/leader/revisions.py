@@ -17,7 +17,13 @@ from livestage.protocol.api import RevisionProgress
 from livestage.protocol.batches import accepts_schema
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import Role
-from livestage.protocol.revisions import Proposal, create_revision, describe_changes, get_revision_number
+from livestage.protocol.revisions import (
+    Proposal,
+    ProposalResult,
+    create_revision,
+    describe_changes,
+    get_revision_number,
+)
 from livestage.protocol.text import format_names, format_stages
 from livestage.protocol.timeouts import TIMEOUTS
 
@@ -31,6 +37,11 @@ _OPERATIONAL_CHANGES = tuple(
         "log_retention_steps",
     )
 )
+
+
+def _find_result(worker: WorkerState, proposal: Proposal) -> ProposalResult | None:
+    result = None if worker.heartbeat is None else worker.heartbeat.proposal_result
+    return result if result is not None and result.proposal_id == proposal.proposal_id else None
 
 
 class Revisions:
@@ -63,7 +74,7 @@ class Revisions:
         if self.is_due:
             return RevisionProgress()
         try:
-            waiting_workers = self._check_workers(proposal)
+            waiting_workers = self._check_holders(proposal) if is_automatic else self._check_workers(proposal)
             if self._rejects_queued_batches():
                 raise ConflictError(
                     f"the new batch schema may reject the {self._count_queued_batches()} queued "
@@ -128,6 +139,28 @@ class Revisions:
         """A trial without the head shows neither that the state loads, nor that its steps replay."""
         return self._state.head == 0 or worker.version >= self._state.head
 
+    def _check_holders(self, proposal: Proposal) -> tuple[str, ...]:
+        """Return the holders that the leader's own proposal waits for.
+
+        It changes no code, and no step runs without it. So one holder of each stage shows that the state
+        loads, and any other worker that fails or hangs is replaced, as with any revision.
+        """
+        waiting_workers: list[str] = []
+        for stage in self._fleet.stages:
+            holders = stage.get_live_holders() or stage.holders
+            results = {
+                worker.member.name: result
+                for worker in holders
+                if (result := _find_result(worker, proposal)) and (result.error or self._has_head(worker))
+            }
+            if any(result.error is None for result in results.values()):
+                continue
+            if len(results) == len(holders):
+                errors = (f"{name} cannot run the revision: {item.error}" for name, item in results.items())
+                raise ConflictError(next(errors, "a stage has no holder"))
+            waiting_workers += [worker.member.name for worker in holders]
+        return tuple(waiting_workers)
+
     def _check_workers(self, proposal: Proposal) -> tuple[str, ...]:
         """Return the live workers that have not answered. One that refuses the job already may fail."""
         waiting_workers: list[str] = []
@@ -138,8 +171,7 @@ class Revisions:
             heartbeat = worker.heartbeat
             if not worker.is_live or worker.member.role is Role.RELEASED:
                 continue
-            result = None if heartbeat is None else heartbeat.proposal_result
-            if heartbeat is None or result is None or result.proposal_id != proposal.proposal_id:
+            if heartbeat is None or (result := _find_result(worker, proposal)) is None:
                 waiting_workers.append(name)
             elif result.error is None and self._has_head(worker):
                 ready_stages.add(heartbeat.disk_stage)
