@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec import structs
 
 from livestage.feed.csv_reader import dates, times
@@ -52,8 +53,8 @@ def propose_date_formats(
         return (order,)
     distinct = pa.concat_arrays(columns).unique()
     _check_day_first(distinct.filter(match_cells(distinct, r"^\d\d[-. ]+[A-Za-z]")).to_pylist(), locate)
-    cells = distinct.filter(match_cells(distinct, r"^\d\d?[-/.]\d\d?[-/.]\d")).to_pylist()
-    days = {re.split("[ T,]", cell)[0]: cell for cell in reversed(cells)}
+    cells = distinct.filter(match_cells(distinct, r"^(\d\d?[-/.] ?){2}\d")).to_pylist()
+    days = {re.split(r"(?<=\d\d)\.?[T,]|(?<=\d\d) |(?<=\d{4})\.", cell)[0]: cell for cell in reversed(cells)}
     readings: dict[str, list[object]] = {
         item: [dates.parse_date(day, item) for day in days] for item in dates.DATE_ORDERS
     }
@@ -62,6 +63,13 @@ def propose_date_formats(
     if differing := [day for i, day in enumerate(days) if len({readings[item][i] for item in orders}) > 1]:
         cause = locate(days[differing[-1]]) + "is a date whose order of day and month is ambiguous"
         raise times.create_order_error(cause, orders, SampleTooSmallError)
+    # Read in the order of another file, the days 1 to 12 of a month are one day in each month.
+    for column in columns if len(orders) == 1 else ():
+        texts = pc.replace_substring_regex(column, r"(\d)[ T,].*", r"\1").unique().to_pylist()
+        parts = [time[0] for day in texts if day in days and (time := dates.parse_date(day, orders[0]))]
+        if len(parts) > 1 and len({(item.year, item.day) for item in parts}) == 1 and parts[0].day <= 12:
+            cause = locate(select_probes(column)[0]) + "may have another order than the other files' dates"
+            raise SampleTooSmallError(f"{cause}. If so, convert it", format_setting("date_order", orders[0]))
     return (orders[0] if len(orders) == 1 else "date",)
 
 
@@ -99,9 +107,8 @@ def propose_time_formats(
     is_known_date = bool(formats)
     number_groups = [pa.concat_arrays(groups[kind]) for kind in ("long", "short") if kind in groups]
     for cells in number_groups:
-        if (
-            found := _propose_number_format(name, cells, layout, order, is_known_date, locate)
-        ) == INDEX_FORMAT:
+        found = _propose_number_format(name, cells, layout, order, is_known_date, locate)
+        if found == INDEX_FORMAT:
             if not formats:
                 return (INDEX_FORMAT,)
             cause = "is an index, but other files with these columns have dates. Write them in one notation"
@@ -120,10 +127,8 @@ def has_recent_times(values: FloatArray) -> bool:
 def _propose_number_format(
     name: str, cells: pa.Array, layout: Layout, order: DateOrder | None, is_known_date: bool, locate: Locator
 ) -> str:
-    distinct = cells.unique()
-    distinct = distinct.filter(
-        match_cells(distinct, r"^[-+]?[\d.,]") & ~match_cells(distinct, times.PLACEHOLDER)
-    )
+    cells = cells.unique()
+    distinct = cells.filter(match_cells(cells, r"^[-+]?[\d.,]") & ~match_cells(cells, times.PLACEHOLDER))
     if not (probes := select_probes(distinct)):
         return INDEX_FORMAT
 
@@ -132,16 +137,14 @@ def _propose_number_format(
         return times.parse_times(selected, notation)
 
     def fits_all(time_format: str) -> bool:
-        return all(
-            np.isfinite(parse_cells(time_format, pa.array(part))).all() for part in (probes[:5], probes)
-        )
+        parts = (parse_cells(time_format, pa.array(part)) for part in (probes[:5], probes))
+        return all(np.isfinite(values).all() for values in parts)
 
     if not all(map(UNIX_TIME.fullmatch, probes)) and min(map(len, probes)) > 6:
         if np.mean([bool(dates.COMPACT_DATE.fullmatch(cell)) for cell in probes]) >= MIN_FIT_SHARE:
             return "date"
-        if patterns := [
-            item for item in _LONG_NUMBER_PATTERNS if _fits_digits(item, probes) and fits_all(item)
-        ]:
+        patterns = [item for item in _LONG_NUMBER_PATTERNS if _fits_digits(item, probes)]
+        if patterns := list(filter(fits_all, patterns)):
             raise SchemaError(
                 locate(probes[0]) + "may be a date without separators, a Unix time or an index",
                 *(format_setting("time_formats", [item]) for item in (*patterns, "unix", INDEX_FORMAT)),
