@@ -314,7 +314,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A file that failed with `EUCLEAN` or `EBADMSG` was never replaced](bugs/file-system-checksum-errors.md)
 - [A restart by SIGTERM cancelled the operator's drain](bugs/sigterm-restart-cancels-drain.md)
 - [A spare with a read-only disk was reported as healthy](bugs/spare-with-failed-disk-is-healthy.md)
-- [A cancelled rollback left a temporary file after a failed write (open)](bugs/staged-record-after-failed-write.md)
+- [A cancelled rollback left a temporary file after a failed write](bugs/staged-record-after-failed-write.md)
 - [A holder waits for a damaged record that no peer has (open)](bugs/holder-waits-for-damaged-record.md)
 - [A returning worker exited without the earlier `python`](bugs/worker-exits-without-earlier-python.md)
 - [A returning worker refused the job without the earlier code](bugs/returning-worker-builds-earlier-revision.md)

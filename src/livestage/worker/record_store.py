@@ -53,6 +53,13 @@ class _WriteStagedRecord(_WriteRecord):
 
     lane = Lane.ROLLBACK_DISK
 
+    def run(self, file_system: FileSystem) -> int:
+        try:
+            return super().run(file_system)
+        except OSError:
+            file_system.delete(self.get_path())  # The directory's sync can fail after the rename.
+            raise
+
     def get_path(self) -> str:
         return get_staged_record_path(self.record.stage)
 
