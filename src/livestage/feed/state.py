@@ -53,6 +53,8 @@ class Properties(Struct):
     """Removed ones whose stored rows gave no valid batch."""
     base_cursor: tuple[int, str] | None = None
     """The sequence number of the last batch of an earlier release, and the cursor that it lacks."""
+    absent_files: dict[str, list[tuple[int, list[int], list[tuple[int, bytes]]]]] = {}
+    """By base name, the first rows of those that it fed and the migration did not find, as it logged them."""
 
 
 class _StoredChunk(Struct, frozen=True):
@@ -123,12 +125,13 @@ class FeedState:
             self._database.commit()
 
     def clear_progress(self) -> None:
-        """Keep only the schema."""
+        """Keep only the schema and the base cursor."""
         for table in ("positions", "chunks", "series"):
             self._execute(f"DELETE FROM {table}")
         self._records.clear()
         self._heads.clear()
-        self.properties = Properties(self.properties.schema, self.properties.source_path)
+        kept = self.properties
+        self.properties = Properties(kept.schema, kept.source_path, base_cursor=kept.base_cursor)
 
     def read_positions(self, last_sequence: int) -> Iterator[tuple[str, Position]]:
         """Yield those that were stored up to that batch, oldest first. Delete the later ones."""

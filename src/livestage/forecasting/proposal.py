@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec import structs
 
+from livestage.feed.csv_reader.numbers import MISSING_CELL
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.names import CALENDAR_NAME, COMMENT_NAME, TIME_NAME
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, LayoutSample
@@ -35,8 +36,8 @@ MIN_LARGE_SAMPLE_BYTES = MAX_SAMPLE_BYTES // 16
 MIN_RECURRING_SHARE = 0.5
 
 _ID_NAME = re.compile(
-    r".*_(id|name)|id_.*|id|name|metric|direction|interface|location|region|ip|address|"
-    r"(series|cell|square|site|station|sensor|host|server|node|device|link|router|cabinet|item)(id|name)?"
+    r".*_(id|name)|id_.*|id|name|metric|direction|location|region|ip|address|(series|cell|square|site|"
+    r"station|sensor|host|server|node|device|interface|link|router|cabinet|item)(id|name)?"
 )
 _TAG_NAME = re.compile(
     r"((src|dst|source|destination|switch)_?)?(port|vlan|sector|shard|partition|if_?index)"
@@ -119,7 +120,10 @@ def propose_series(schema: Schema, layouts: Sequence[LayoutSample], notices: Not
         and min(map(min, kinds.values()), default=None) is _Kind.TAG
     ):
         schema = structs.replace(schema, file_id=True)
-    decided = _decide_metrics(schema, samples, notices, is_first)
+    # A stream does not stop for a metric that its next rows can decide.
+    is_growing = not all(item.file.is_complete for layout in layouts for item in layout.tables)
+    dataset = SeriesDataset(schema, notices, MAX_SAMPLE_BYTES if is_growing else None)
+    decided = _decide_metrics(dataset, samples, is_first)
     roles |= {name: decided.get(f"columns.{name}", role) for name, role in proposed.items()}
     metrics = {key.removeprefix("metrics."): decided[key] for key in decided if key.startswith("metrics.")}
     return structs.replace(schema, columns=roles, metrics=schema.metrics | metrics)
@@ -167,7 +171,7 @@ def _find_named_kind(table: Table, name: str) -> _Kind:
     filled_share = table.compute_share(name, ".")
     if _TEXT_TAG_NAME.fullmatch(name) and filled_share:
         return _Kind.TAG if filled_share >= 0.5 else _Kind.LABEL
-    if not filled_share:
+    if table.compute_share(name, MISSING_CELL) == 1:
         return _Kind.LABEL if is_description(name) else _Kind.EMPTY
     # The reader names the cells that keep it from being numeric.
     return _Kind.VALUE if table.compute_share(name, _NUMBER) > filled_share / 2 else _Kind.LABEL
@@ -227,11 +231,9 @@ def _iterate_evident_ids(table: Table, names: list[str], kinds: dict[str, _Kind]
                 yield name
 
 
-def _decide_metrics(
-    schema: Schema, samples: Sequence[SampleRows], notices: Notices, is_first: bool
-) -> dict[str, Role]:
+def _decide_metrics(dataset: SeriesDataset, samples: Sequence[SampleRows], is_first: bool) -> dict[str, Role]:
     """Return the roles of the metrics that have enough observations, by their dotted keys."""
-    dataset = SeriesDataset(schema, notices)
+    schema = dataset.schema
     for rows, cells, *_ in samples:
         columns = {name: cells[name] for name in cells.column_names if schema.columns[name] is Role.ID}
         for name in rows.table.column_names:
