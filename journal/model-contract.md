@@ -85,3 +85,17 @@ CPU time of one run on a shared core, for the three-stage test models of width 6
 
 State in a file, in the environment or in another library's globals is outside the snapshot, and a declaration can be false. Deciding whether arbitrary code
 depends on those is the halting problem. The acceptance test stays as an independent check on the example batch.
+
+## What an independent test found
+
+It compared ordinary models with a plain PyTorch loop, on batches of varying sizes.
+
+| Wrong guess | What showed it | Now |
+|---|---|---|
+| A declared scratch value needs no check | The refusal of a feature hook recommends that declaration. `compute_loss` then got the last microbatch's features, and the update was off by 20%. The earlier guards had chosen one microbatch | The model object may hand nothing to a joined loss, and the loss's graph may not reach a forward pass |
+| Only the user's frames combine rows | A time-major `nn.TransformerEncoderLayer` in an `nn.Sequential` has no such frame | The outermost PyTorch layer is responsible |
+| An input with a gradient and the row count first has rows | A position embedding halted a step whose length equalled that count. After a frozen stage, no input has a gradient | Only the largest input is followed |
+| Comparing references is cheap | With a stored tokenizer, a tiny GPT's step took 1,041 ms of CPU time instead of 79, in one run | Over 1,024 items are not compared for each layer: 314 ms |
+
+A branch on a new shape still escapes the audit in a stage with a time-major input. The previous stage could send the row dimension, but only its discarded audit pass knows that, and
+a payload must not depend on which shapes a process has seen. One microbatch for all such models would also refuse them with shards.
