@@ -45,11 +45,6 @@ def set_limits(monkeypatch, request):
         monkeypatch.setattr(series_stream, "MIN_CHUNK_BYTES", 1500)
 
 
-@pytest.fixture
-def read_whole_files(set_limits, monkeypatch):
-    monkeypatch.setattr(scanner, "MAX_BLOCK_BYTES", 1 << 20)
-
-
 def run_feed(tmp_path, source, cluster, is_forecaster=False, actions=None, **options):
     """With `actions`, follow the source. Run the next one whenever it is exhausted, and then crash."""
     job = JOB if is_forecaster else None

@@ -43,7 +43,6 @@ class TransactionWriter:
         self._build = build
         self._on_applied = on_applied
         self._on_conflict = on_conflict
-        self._transaction_count = 0
         self._is_busy = False
         self._is_stopped = False
         self._is_write_forced = False

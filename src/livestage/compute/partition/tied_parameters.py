@@ -47,8 +47,6 @@ class TiedParameters:
     input_names: list[str] = field(default_factory=list)
     output_names: list[str] = field(default_factory=list)
     """With `input_names`, the parameters that cross the stage's two boundaries."""
-    shared_modules: set[nn.Module] = field(default_factory=set)
-    """The modules with a tied parameter of which another stage has a copy."""
     _descriptions: dict[str, object] = field(default_factory=dict)
 
     def is_received(self, value: object) -> bool:
@@ -128,7 +126,6 @@ def tie_parameters(module: nn.Module, stage: int, uses: Iterable[ParameterUse]) 
             aliases = dict.fromkeys((use.name for use in other_uses), own_uses[0].name)
             tied.aliases |= dict.fromkeys(aliases, parameter)
             module.register_state_dict_post_hook(functools.partial(_add_aliases, aliases))  # type: ignore[no-untyped-call]
-        tied.shared_modules |= {use.module for use in own_uses} & {use.module for use in other_uses}
     if tied.input_names or tied.output_names:
         tied.release_weights()
         vars(module)[_ATTRIBUTE_NAME] = tied
