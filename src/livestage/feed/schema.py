@@ -177,8 +177,10 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
 
 def format_setting(key: str, value: object) -> str:
     """Return the TOML line that sets `key`, which may be dotted, as in `columns.load`."""
-    parts = (part if re.fullmatch(r"[\w-]+", part, re.ASCII) else _encode(part) for part in key.split(".", 1))
-    return f"{'.'.join(parts)} = {_encode(value)}"
+    parts = (
+        part if re.fullmatch(r"[\w-]+", part, re.ASCII) else _encode_value(part) for part in key.split(".", 1)
+    )
+    return f"{'.'.join(parts)} = {_encode_value(value)}"
 
 
 def encode_schema(schema: Schema) -> str:
@@ -207,7 +209,7 @@ def load_schema(path: Path) -> Schema:
         raise InvalidInputError(f"cannot read the schema {path}: {error}") from error
 
 
-def _encode(value: object) -> str:
+def _encode_value(value: object) -> str:
     """The JSON of a string, a number, a boolean or a list of them is also TOML, except for DEL."""
     return msgspec.json.format(msgspec.json.encode(value).decode(), indent=0).replace("\x7f", "\\u007f")
 

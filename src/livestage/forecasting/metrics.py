@@ -165,8 +165,8 @@ class MetricRoles:
         if not _OCTETS_NAME.search(key.get_name()):
             return None
         cells = tuple(_OCTETS_NAME.sub(replacement, cell) for cell in key.cells)
-        sibling = SeriesKey(cells, _OCTETS_NAME.sub(replacement, key.column).lower(), key.kinds)
-        series_index = self._index.find_series(sibling)
+        related_key = SeriesKey(cells, _OCTETS_NAME.sub(replacement, key.column).lower(), key.kinds)
+        series_index = self._index.find_series(related_key)
         sample = None if series_index is None else self._get_sample(series_index)
         return sample if sample and sample.values.any() else None
 

@@ -84,7 +84,7 @@ def parse_query(request: web.Request, query_type: type[T]) -> T:
 
 
 def allows_peer_reads(request: web.Request) -> bool:
-    """The default is the local log, because `log verify` of earlier releases sends no header."""
+    """Without the header, only the local log is read, as `log verify` needs for each coordinator."""
     return request.headers.get(api.PEER_READS_HEADER) == "true"
 
 

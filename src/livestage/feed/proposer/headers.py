@@ -93,12 +93,12 @@ def _classify_records(records: Records, schema: Schema) -> list[_Line]:
     lines = []
     for index, number in enumerate(records.line_numbers.tolist()):
         cells = records.get_cells(index)
-        kinds = ["missing" if cell in schema.missing else _classify(cell) for cell in cells]
+        kinds = ["missing" if cell in schema.missing else _classify_cell(cell) for cell in cells]
         lines.append(_Line(number, records.get_text(index), cells, kinds))
     return lines
 
 
-def _classify(cell: str) -> str:
+def _classify_cell(cell: str) -> str:
     if is_missing(cell):
         return "missing"
     if split_quantity(cell) or _OTHER_DATA.fullmatch(cell):
