@@ -9,8 +9,12 @@ from msgspec.structs import replace
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.model import load_model
 from livestage.protocol.job import COMPUTE_VERSION
-from tests.compute.composed import create_job
+from tests.compute.composed import create_batch, create_job
+from tests.compute.pipeline import LocalPipeline
 from tests.compute.settings_models import Configured
+
+BATCHES = [create_batch(seed) for seed in range(8)]
+FIRST_BATCHES, LATER_BATCHES = BATCHES[:4], BATCHES[4:]
 
 
 def create_configured_job(model=Configured, stage_count=2, is_legacy=False, **options):
@@ -59,3 +63,21 @@ class PlainTraining:
     def assert_same_weights(self, pipeline, directory):
         expected = dict(self.module.state_dict())
         torch.testing.assert_close(pipeline.load_weights(directory), expected, rtol=1e-4, atol=1e-5)
+
+
+def run_steps(batches, *runs):
+    for batch in batches:
+        for run in runs:
+            run.run_step(batch)
+
+
+def start_successor(directory, pipeline, stage_count=2, seed=0, **options):
+    path = pipeline.export(directory / "full.safetensors", full_state=True)
+    job = create_configured_job(stage_count=stage_count, **pipeline.job.options | options)
+    successor = LocalPipeline(replace(job, initial_snapshot=str(path), seed=seed))
+    successor.step = pipeline.step
+    return successor
+
+
+def assert_same_bits(first, second, directory):
+    torch.testing.assert_close(first.load_weights(directory), second.load_weights(directory), rtol=0, atol=0)

@@ -6,10 +6,15 @@ from msgspec.structs import replace
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.revisions import PlainTraining, update_pipeline
+from tests.compute.revisions import (
+    FIRST_BATCHES,
+    PlainTraining,
+    create_configured_job,
+    run_steps,
+    start_successor,
+    update_pipeline,
+)
 from tests.compute.test_frozen_optimizers import GroupDecayingSGD, GroupedModel
-from tests.compute.test_revision_merge import start_successor
-from tests.compute.test_schedule_continuity import FIRST_BATCHES, create_configured_job, run_steps
 
 
 def list_trained_parameters(module):

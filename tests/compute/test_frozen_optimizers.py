@@ -11,10 +11,15 @@ from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from tests.compute.components import Dense
 from tests.compute.composed import assert_restarts_keep_the_bits, start_pipeline
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.revisions import PlainTraining, update_pipeline
-from tests.compute.settings_models import NoamWrapper
-from tests.compute.test_revision_merge import start_successor
-from tests.compute.test_schedule_continuity import FIRST_BATCHES, Configured, create_configured_job, run_steps
+from tests.compute.revisions import (
+    FIRST_BATCHES,
+    PlainTraining,
+    create_configured_job,
+    run_steps,
+    start_successor,
+    update_pipeline,
+)
+from tests.compute.settings_models import Configured, NoamWrapper
 
 
 class CountingSGD(torch.optim.SGD):

@@ -8,10 +8,9 @@ from torch import nn
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
-from tests.compute.revisions import update_pipeline
+from tests.compute.revisions import assert_same_bits, update_pipeline
 from tests.compute.split_jobs import BATCHES, create_job
 from tests.compute.split_models import Sequence
-from tests.compute.test_revision_merge import assert_same_bits
 
 Counts = namedtuple("Counts", ["steps"])
 CONTAINERS = {

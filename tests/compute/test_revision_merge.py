@@ -12,19 +12,19 @@ from livestage.protocol.batches import decode_batch
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from livestage.protocol.revisions import apply_revision, create_revision, describe_changes
-from tests.compute.composed import create_batch
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
+from tests.compute.revisions import (
+    BATCHES,
+    FIRST_BATCHES,
+    LATER_BATCHES,
+    PlainTraining,
+    assert_same_bits,
+    create_configured_job,
+    run_steps,
+    start_successor,
+    update_pipeline,
+)
 from tests.compute.settings_models import OPTIMIZERS, SCHEDULERS, Dropping, Tied
-
-BATCHES = [create_batch(seed) for seed in range(8)]
-FIRST_BATCHES, LATER_BATCHES = BATCHES[:4], BATCHES[4:]
-
-
-def run_steps(batches, *runs):
-    for batch in batches:
-        for run in runs:
-            run.run_step(batch)
 
 
 def start_runs(directory, **options):
@@ -32,18 +32,6 @@ def start_runs(directory, **options):
     plain = PlainTraining(pipeline.job, pipeline.load_weights(directory))
     run_steps(FIRST_BATCHES, pipeline, plain)
     return pipeline, plain
-
-
-def start_successor(directory, pipeline, stage_count=2, seed=0, **options):
-    path = pipeline.export(directory / "full.safetensors", full_state=True)
-    job = create_configured_job(stage_count=stage_count, **pipeline.job.options | options)
-    successor = LocalPipeline(replace(job, initial_snapshot=str(path), seed=seed))
-    successor.step = pipeline.step
-    return successor
-
-
-def assert_same_bits(first, second, directory):
-    torch.testing.assert_close(first.load_weights(directory), second.load_weights(directory), rtol=0, atol=0)
 
 
 @pytest.mark.parametrize("is_legacy", [False, True])

@@ -16,15 +16,17 @@ from livestage.compute.state.attribute_values import MAX_ATTRIBUTE_CHARACTERS
 from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from tests.compute.components import Dense
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
-from tests.compute.settings_models import Configured
-from tests.compute.test_revision_merge import (
+from tests.compute.revisions import (
     FIRST_BATCHES,
     LATER_BATCHES,
+    PlainTraining,
     assert_same_bits,
+    create_configured_job,
     run_steps,
     start_successor,
+    update_pipeline,
 )
+from tests.compute.settings_models import Configured
 
 Counts = collections.namedtuple("Counts", ["step_count"])
 

@@ -22,7 +22,7 @@ from tests.compute import composed
 from tests.compute import split_models as models
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.split_jobs import BATCHES, UNEVEN_BATCHES, create_job
-from tests.compute.test_validation import assert_loss_equals_unsplit, train_and_validate
+from tests.compute.validations import assert_loss_equals_unsplit, train_and_validate
 
 
 @pytest.mark.parametrize(

@@ -20,7 +20,7 @@ from tests.compute.components import WIDTH, Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.split_jobs import BATCHES, UNEVEN_BATCHES, create_job
-from tests.compute.test_validation import assert_loss_equals_unsplit, run_unsplit, train_and_validate
+from tests.compute.validations import assert_loss_equals_unsplit, run_unsplit, train_and_validate
 
 HISTORY = MASK = None
 MASKS = {}

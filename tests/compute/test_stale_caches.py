@@ -10,9 +10,16 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import COMPUTE_VERSION
 from tests.compute.components import WIDTH
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.revisions import PlainTraining, create_configured_job, update_pipeline
+from tests.compute.revisions import (
+    FIRST_BATCHES,
+    LATER_BATCHES,
+    PlainTraining,
+    create_configured_job,
+    run_steps,
+    start_successor,
+    update_pipeline,
+)
 from tests.compute.settings_models import Configured
-from tests.compute.test_revision_merge import FIRST_BATCHES, LATER_BATCHES, run_steps, start_successor
 
 
 class LazyLayer(nn.Module):

@@ -1,24 +1,16 @@
 """The stages' validation passes against plain PyTorch in evaluation mode."""
 
-import msgspec
 import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
 
-from livestage.client.validation import plan_batch
-from livestage.compute.manifest import build_manifest
-from livestage.compute.model import load_model
-from livestage.compute.validation import ValidationExecutor
-from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.state import StateImage
-from livestage.storage.shared_memory import SharedMemory
 from tests.compute import components
 from tests.compute.composed import IGNORED_LABEL, Composed, create_batch, create_job
-from tests.compute.pipeline import LocalPipeline
 from tests.compute.test_partition import MODULE_CLASSES, create_named_job
 from tests.compute.test_transformers import LANGUAGE_JOB
+from tests.compute.validations import assert_loss_equals_unsplit, run_unsplit, train_and_validate
 
 BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([12, 3, 9])]
 LAYERS_WITHOUT_REFERENCE = {
@@ -42,47 +34,6 @@ class Measured(Composed):
     def compute_metrics(self, output, batch):
         is_correct = (output.argmax(2) == batch["labels"])[batch["labels"] != IGNORED_LABEL]
         return {"accuracy": is_correct.float().mean(), "output": (output.sum(), output.numel())}
-
-
-def train_and_validate(job, batches, directory):
-    """Return the validation's values, the model, and the unsplit module with the exported weights."""
-    manifest = build_manifest(job)
-    pipeline = LocalPipeline(replace(manifest.config, microbatch_count=manifest.microbatch_count))
-    pipeline.run_step(batches[0])
-    executors = [ValidationExecutor(manifest, stage) for stage in range(job.stage_count)]
-    for executor, trained in zip(executors, pipeline.executors, strict=True):
-        memory = SharedMemory.copy_buffer(trained.capture().data).create_view()
-        executor.prepare()
-        executor.load(StateImage(trained.capture().descriptor, memory))
-        memory[:] = b"\xff" * len(memory)  # Training reuses the image.
-    fractions = {}
-    for batch_index, batch in enumerate(map(encode_batch, batches)):
-        spec = plan_batch(manifest, batch_index, batch)
-        payloads = [b""] * spec.microbatch_count
-        for executor in executors:
-            executor.begin_step(spec, batch)
-            payloads = [executor.forward(index, payload) for index, payload in enumerate(payloads)]
-        for sums in map(msgspec.msgpack.decode, payloads):
-            for name, fraction in sums.items():
-                fractions[name] = fractions.get(name, 0) + torch.tensor(fraction)
-    model = load_model(manifest.config)
-    unsplit = model.build_unsplit()
-    unsplit.load_state_dict(pipeline.load_weights(directory))
-    return {name: float(total / count) for name, (total, count) in fractions.items()}, model, unsplit.eval()
-
-
-@torch.no_grad()
-def run_unsplit(model, unsplit, batch):
-    tensors = {name: torch.tensor(array) for name, array in batch.items()}
-    inputs = model.get_inputs(tensors)
-    return unsplit(**inputs) if isinstance(inputs, dict) else unsplit(inputs), tensors
-
-
-def assert_loss_equals_unsplit(job, batches, directory):
-    values, model, unsplit = train_and_validate(job, batches, directory)
-    losses = torch.stack([model.compute_loss(*run_unsplit(model, unsplit, batch)) for batch in batches])
-    row_counts = torch.tensor([len(next(iter(batch.values()))) for batch in batches])
-    assert values == {"loss": pytest.approx(float((losses * row_counts).sum() / row_counts.sum()), rel=1e-5)}
 
 
 @pytest.mark.parametrize("layer", sorted(LAYERS))

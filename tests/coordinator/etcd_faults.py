@@ -8,7 +8,8 @@ import pytest
 
 from livestage.provisioning.etcd_config import ETCD_NEW_CONFIG_NAME
 from livestage.testbed.etcd import LocalEtcd, query_member
-from tests.coordinator.test_stores import ANSWER_TIMEOUT_S
+
+ANSWER_TIMEOUT_S = 30
 
 
 def store_large_value(cluster: LocalEtcd, index: int) -> bool:

@@ -19,8 +19,7 @@ from livestage.testbed.etcd import LocalEtcd, query_member, wait_until_ready
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.environment import run_event_loop
 from livestage.transport.identity import CertificateRole
-
-ANSWER_TIMEOUT_S = 30
+from tests.coordinator.etcd_faults import ANSWER_TIMEOUT_S
 
 
 class BlockingStore:

@@ -8,11 +8,11 @@ import pytest
 from livestage.protocol.errors import LivestageError
 from livestage.testbed.etcd import LocalEtcd, wait_until_ready
 from tests.coordinator.etcd_faults import (
+    ANSWER_TIMEOUT_S,
     create_two_members_anew,
     return_member_to_old_images,
     store_large_value,
 )
-from tests.coordinator.test_stores import ANSWER_TIMEOUT_S
 
 
 def has_majority(cluster: LocalEtcd) -> bool:

@@ -42,15 +42,9 @@ from tests.commands import ROOT, build_command, run_command
 from tests.coordinator.calls import call_method, get_followers
 from tests.operations.helpers import commit_batches, create_batch, create_job, open_connection, send_request
 from tests.operations.test_fleet import MANIFEST
+from tests.provisioning.helpers import add_operator
 from tests.simulation.network import LinkFault
 from tests.simulation.simulation import create_simulation
-
-
-def add_operator(cluster, name, field="operators"):
-    """Add `name` to `field` of the fleet file, and return its client.toml."""
-    fleet = load_config(cluster.directory / FLEET_NAME, FleetConfig)
-    update_fleet(cluster.directory, replace(fleet, **{field: (*getattr(fleet, field), name)}))
-    return cluster.directory / name / "client.toml"
 
 
 def cut_off_node(simulation, node, peers):

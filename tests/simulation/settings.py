@@ -66,6 +66,7 @@ SLOW_COPIES = Settings(
     step_period_s=2.0,
     link_bytes_per_s=(1e5,),
 )
+ONE_STAGE = replace(SLOW_COPIES, shape=replace(SLOW_COPIES.shape, stage_count=1))
 
 
 @contextlib.contextmanager

@@ -15,10 +15,9 @@ from tests.simulation import cluster as cluster_module
 from tests.simulation import node as node_module
 from tests.simulation.executor import ModelShape
 from tests.simulation.node import Node
-from tests.simulation.settings import SLOW_COPIES, Settings
+from tests.simulation.settings import ONE_STAGE, SLOW_COPIES, Settings
 from tests.simulation.simulation import Simulation, create_simulation
 
-ONE_STAGE = replace(SLOW_COPIES, shape=replace(SLOW_COPIES.shape, stage_count=1))
 STATE_BYTES = SLOW_COPIES.shape.state_bytes
 
 

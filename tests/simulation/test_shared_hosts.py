@@ -16,9 +16,8 @@ from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.profiles import run_seed
 from tests.simulation.scenarios import wait_for_setup
-from tests.simulation.settings import Settings
+from tests.simulation.settings import ONE_STAGE, Settings
 from tests.simulation.simulation import Simulation, create_simulation
-from tests.simulation.test_planned_changes import ONE_STAGE
 from tests.simulation.test_worker_outages import LONG_COPIES
 
 
