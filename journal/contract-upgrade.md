@@ -13,7 +13,7 @@ had another schedule than the others, or none.
 
 | Option | Result |
 |---|---|
-| Label every value with its parameter, and halt if two labels meet (the prototype) | It refused the correct combination of one layer's weight and bias. It needed a table of addresses, and missed an optimizer that uses its number of parameters |
+| Label every value with its parameter, and halt if two labels meet ([the contract's prototype](model-contract.md#options)) | It refused the correct combination of one layer's weight and bias. It needed a table of addresses, and missed an optimizer that uses its number of parameters |
 | Keep the other stages' parameters in the groups as meta tensors, without gradients | Rejected on paper: `p.add_(p.grad)` without a test for `None` fails, and a count of gradients is still the stage's |
 | The same, with meta gradients | **Chosen.** The meta device is the label. A step halts only if a meta value reaches Python or a real tensor. Counts and positions are the unsplit model's |
 

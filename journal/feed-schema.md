@@ -6,13 +6,28 @@ The reader of 4c704af5 decided each file's header, types and time columns from i
 needed state that followed the file: sets of candidate notations, rows held back, a history of labels, a history of headers, and "legacy" rules so that a second
 parse agreed with the first. Each fix added such a rule, and the README's table of misread files grew from 7 rows to 30. Half of them were about headers, summaries and
 times, and nearly all had one cause: the evidence was in row 4 or in the next file, after the decision.
+Of the 10,594 lines of `feed/` and `forecasting/`, 3,470 only guessed a column's meaning or a file's identity.
+
+## The prototype
+
+A prototype of 975 lines tried the schema, [the series as sets](series-store.md), and [the identity and the cursor](feed-identity.md) together. It had no persistent state,
+no part in the coordinator and no commands. These figures are its own, and not the product's:
+
+| Check | Result |
+|---|---|
+| The README's 45 rows about the feed | 18 right, 17 messages that name the key, 5 undecidable, 3 about the conversion and not run, 2 open |
+| The three data sets, and the tutorial's file, without options | 583 series equal to those of `4c704af5`, but for one slot with duplicates; 200 equal batches |
+| 216 generated spreadsheet files | All right. In cp1252, a message names `encoding` |
+| Random rotation, crashes, restores and lost state | Each row once in 200 of 200 runs, for series and for rows. With deletions, no repeat |
+| Read logs of version 5 | 120 of 120 converted with each row once |
+| 194 MB of series | 510,000 rows a second, against 104,000. With the default 32 rows a batch, building windows dominates: 4,300 a second in both |
 
 ## Options
 
 | Option | Result on the inputs of the old tests |
 |---|---|
 | A library's sniffer | DuckDB silently read `02/01/2024` with the day first, `3.500` as 3.5, and a title as the header |
-| A prototype that lists `strptime` patterns, and refuses whatever is in doubt | Of 632 inputs that the old reader loads: 266 equal, 19 different, 347 refused |
+| The prototype, which lists `strptime` patterns, and refuses whatever is in doubt | Of 632 inputs that the old reader loads: 266 equal, 19 different, 347 refused |
 | The old grammars of dates and numbers, without their state, and one proposer on a large sample | Of 665: 636 equal on the first run, 12 different, 17 refused |
 
 The inputs were captured by wrapping `load_series` during the old tests of `tests/forecasting` and the feed's known bugs, so the two counts differ. "Equal" compares each series' length, last

@@ -18,6 +18,16 @@ consequences of that premise. `compute_version = 3` enforces the premise in ever
 | Capture a graph with `torch.export` | It failed on 7 of 40 `transformers` configurations and on both built-in forecasters. It also freezes counters and `random` draws without an error |
 | Enforce the premise | Chosen. Its first draft left 3 of the 28 further constructs wrong |
 
+That draft was a prototype: a patch on `4c704af5` that deleted 1,799 lines and added 1,048. About 2,570 further lines served only old logs, and became `legacy`.
+
+| Check of the prototype | Result |
+|---|---|
+| The 28 rows of models that train wrongly | 26 ended in a right result, a refusal or a halt. The other two, and half of a third, needed [the upgrade revision](contract-upgrade.md) |
+| 39 `transformers` configurations | All kept their bits and four microbatches |
+| Replay | 19 of 19 fixture tests, and 68 of 68 jobs of `4c704af5` |
+| 397 existing tests | 88 broke a rule (68 of them rule 1, mostly through shared fixtures), 11 got one microbatch, and 2 needed the upgrade |
+| Cost | None at width 2,624. About 2 ms a stage and microbatch for a tiny Llama |
+
 ## State
 
 A snapshot of everything that the model reaches is compared after each pass, and around each layer that a later stage only replays. Lists and dicts are

@@ -21,7 +21,7 @@ each read. Eleven rows of the known issues were about ids, counters and series, 
 
 | Question | Rejected | Why | Chosen |
 |---|---|---|---|
-| Layout | One sorted array per series, as in the prototype | A Python call per series and read. A poll of a large network has one row per series | Segments of shared arrays |
+| Layout | One sorted array per series, as in [the feed's prototype](feed-schema.md#the-prototype) | A Python call per series and read. A poll of a large network has one row per series | Segments of shared arrays |
 | Interval | One per source, inferred and stored | Tables mix five-minute, hourly and monthly columns, and a poller's interval changes | Per series. The key overrides it |
 | Files of two devices with one id | Telling a device's number from a timestamp in the name | Two known issues: `1900` is both, and so is `20240310` | The files have different values in one slot, or take turns. A name without its timestamps is only further evidence |
 | A gauge that rises | Stopping at the first such series | Among thousands of cells, one rises for a morning | Stopping if half of up to 64 series do |
