@@ -20,6 +20,8 @@ MARKERS = {"raise": -7001.0, "kill": -7002.0, "hang": -7003.0}
 
 class FaultyForecaster(TrafficForecaster):
     source_modules = (*TrafficForecaster.source_modules, __name__)
+    allows_microbatch_effects = True
+    """`get_inputs` reads the marker into Python, and no result depends on it."""
 
     def get_inputs(self, batch: Mapping[str, torch.Tensor]) -> Tensors:
         _trigger_fault(batch["history"])
