@@ -19,7 +19,7 @@ from livestage.compute.tensors import encode_payload
 from livestage.forecasting import sizing
 from livestage.forecasting.jobs import create_sized_job
 from livestage.forecasting.options import get_forecaster_options
-from livestage.protocol.records import StepSpec
+from livestage.protocol.records import LossMode, StepPlan, StepSpec
 
 WARM_UP_STEPS = 2
 
@@ -42,11 +42,11 @@ def measure_steps(job, step_count):
     stage.initialize()
     microbatch_count = min(job.microbatch_count, options.batch_rows)
     payloads = create_payloads(options, microbatch_count)
-    durations = []
+    plan, durations = StepPlan(microbatch_count, LossMode.WHOLE_BATCH), []
     for step in range(1, WARM_UP_STEPS + step_count + 1):
         parent = stage.capture()
         times = [time.thread_time()]
-        stage.begin_step(StepSpec(step, b"", options.batch_rows, microbatch_count), b"")
+        stage.begin_step(StepSpec(step, b"", options.batch_rows, plan), b"")
         for index, (activation, _) in enumerate(payloads):
             stage.forward(index, activation)
         times.append(time.thread_time())

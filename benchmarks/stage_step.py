@@ -52,12 +52,11 @@ def measure_steps(arguments):
     stage.prepare()
     stage.initialize()
     startup_s = time.perf_counter() - started
+    stage.built.state.schedule_exchange.is_enabled = False  # No earlier stage sends its schedule.
     row_count = arguments.tokens // arguments.tokens_per_row
     values = torch.randn(row_count // arguments.microbatches, arguments.tokens_per_row, arguments.width)
     gradient, activation = encode_payload([values]), encode_payload([values.requires_grad_()])
     plan = StepPlan(arguments.microbatches, LossMode.WHOLE_BATCH, matmul_precision=arguments.precision)
-    if arguments.without == "guards":  # A step of version 0.1 has none.
-        plan = arguments.microbatches
     phases = defaultdict(list)
     fault_counts = []
     pinned = None
@@ -106,7 +105,7 @@ def main():
     parser.add_argument("--precision", choices=["float32", "int8"], default="float32")
     parser.add_argument("--form", choices=_native.list_kernel_forms(), default=_native.list_kernel_forms()[0])
     parser.add_argument("--steps", type=int, default=20)
-    parser.add_argument("--without", choices=["deferred-gradients", "blockwise-adam", "image-pool", "guards"])
+    parser.add_argument("--without", choices=["deferred-gradients", "blockwise-adam", "image-pool"])
     arguments = parser.parse_args()
     disable_optimization(arguments.without)
     print(json.dumps(measure_steps(arguments)))

@@ -47,7 +47,7 @@ inexact, so the executor tests whether the joined gradient is a multiple of a mi
 ## Cost
 
 One middle stage, old and new steps alternating in one process, thread time, three runs on a loaded host.
-`python -m benchmarks.stage_step --without guards` runs the old step.
+Up to `4c704af5`, `python -m benchmarks.stage_step --without guards` ran the old step.
 
 | Width, microbatches | Step, ms | Added, ms |
 |---|---|---|
