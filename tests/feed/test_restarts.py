@@ -13,12 +13,13 @@ import xxhash
 from livestage.client.errors import ConflictError
 from livestage.feed import series_stream
 from livestage.feed.csv_reader.reader import CsvReader
+from livestage.feed.schema import Role, SchemaError
 from livestage.feed.source import SourceChangedError
 from livestage.feed.state import FeedState
 from livestage.forecasting import batcher
 from livestage.protocol.batches import MAX_CURSOR_BYTES, read_cursor
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from tests.feed.receivers import HEADER, JOB, CrashError, append_text, feed_source, format_rows
+from tests.feed.receivers import HEADER, JOB, CrashError, ValueModel, append_text, feed_source, format_rows
 from tests.feed.trials import wait_for_stable_signatures
 
 
@@ -260,6 +261,78 @@ def test_successor_receives_the_rows_that_its_predecessor_did_not_acknowledge(
             shutil.rmtree(tmp_path / "successor")
 
 
+def test_positions_are_those_up_to_the_resumed_cursor_while_another_feed_submits(trial, tmp_path):
+    paths = [trial.write_rows(f"{index}.csv", index, index + 1) for index in range(40)]
+    trial.run_feed()
+    append_text(paths[0], format_rows(40, 41))
+    iterate_cursors = trial.cluster.iterate_cursors
+
+    def iterate_after_other_feed():
+        feed_source(trial.spool, trial.cluster, trial.state_path.parent, rows_per_batch=1)
+        return iterate_cursors()
+
+    trial.cluster.iterate_cursors = iterate_after_other_feed
+    feed_source(trial.spool, trial.cluster, tmp_path / "other", rows_per_batch=1)
+    assert trial.list_indices() == list(range(41))
+
+
+def test_files_that_the_refusal_names_continue_after_positions_are_forgotten(trial):
+    paths = [trial.write_rows(f"{index}.csv", index, index + 1) for index in range(20)]
+    trial.run_feed()
+    trial.state_path.unlink()
+    trial.cluster.trimmed_count = 20
+    names = ", ".join(path.name for path in paths[4:])
+    with pytest.raises(SourceChangedError, match=rf"except the last 16 \(read as {names}\)"):
+        trial.run_feed()
+    for path in paths[:4]:
+        path.unlink()
+    append_text(paths[4], format_rows(20, 22))
+    trial.run_feed(should_forget=True)
+    assert trial.list_indices() == list(range(22))
+
+
+def format_codes(start, stop, code):
+    return "".join(f"{1000 + index},{code}\n" for index in range(start, stop))
+
+
+def test_column_becomes_text_after_a_rotation_and_in_the_rows_that_await_a_batch(trial, monkeypatch):
+    codes, build_batch = [], ValueModel.build_batch
+
+    def record_codes(model, frame):
+        codes.extend(frame["code"])
+        return build_batch(model, frame)
+
+    monkeypatch.setattr(ValueModel, "build_batch", record_codes)
+    (path := trial.spool / "a.csv").write_text("value,code\n" + format_codes(0, 6, "07"))
+    trial.run_feed(rows_per_batch=4)
+    append_text(path, format_codes(6, 9, "8a"))
+    with pytest.raises(SchemaError, match='code = "text"'):
+        trial.run_feed(rows_per_batch=4)
+    path.rename(trial.spool / "a.csv.1")
+    path.write_text("value,code\n" + format_codes(9, 12, "9"))
+    trial.run_feed(rows_per_batch=4, columns={"code": Role.TEXT})
+    assert trial.list_indices() == list(range(12))
+    assert codes == [7.0] * 4 + ["07"] * 2 + ["8a"] * 3 + ["9"] * 3
+
+
+def test_moved_file_is_recognized_after_a_lost_state_file_although_its_text_now_looks_numeric(trial):
+    (trial.spool / "a.csv").write_text("value,code\n" + format_codes(0, 4, "7a"))
+    (trial.spool / "b.csv").write_text("value,code\n" + format_codes(4, 6, "8"))
+    trial.run_feed()
+    (trial.spool / "a.csv").unlink()
+    (trial.spool / "b.csv").rename(trial.spool / "zold" / "b.csv")
+    trial.state_path.unlink()
+    trial.run_feed()
+    assert trial.list_indices() == list(range(6))
+
+
+def test_text_with_more_digits_than_a_float_holds_distinguishes_files(trial):
+    for name, code in (("a.csv", 2**53), ("b.csv", 2**53 + 1)):
+        (trial.spool / name).write_text("value,code\n" + format_codes(0, 2, code))
+    trial.run_feed(columns={"code": Role.TEXT})
+    assert trial.list_indices() == [0, 1, 0, 1]
+
+
 def test_new_rows_that_are_read_before_the_lost_observations_get_their_batches(trial):
     options = {"job": JOB, "rows_per_batch": 4, "file_id": False}
     (trial.spool / "b.csv").write_text(HEADER + format_series(0, 40))
@@ -272,10 +345,10 @@ def test_new_rows_that_are_read_before_the_lost_observations_get_their_batches(t
 
 def test_cursor_has_the_documented_digests(trial):
     """Jobs store them, so a later release must compute the same ones."""
-    (trial.spool / "a.csv").write_text("value,site,load\n1000,x,\n1001,y,0.5\n")
-    trial.run_feed(rows_per_batch=2)
-    first = xxhash.xxh3_64_intdigest(struct.pack("<3d", math.nan, 1000, 0) + b"\xffx")
-    second = xxhash.xxh3_64_intdigest(struct.pack("<3d", 0.5, 1001, 0) + b"\xffy", first)
+    (trial.spool / "a.csv").write_text("value,site,load\n1000,x,\n1001,07,0.5\n")
+    trial.run_feed(rows_per_batch=2, columns={"site": Role.TEXT})
+    first = xxhash.xxh3_64_intdigest(struct.pack("<4d", math.nan, math.nan, 1000, 0) + b"\xff\xffx\xff")
+    second = xxhash.xxh3_64_intdigest(struct.pack("<4d", 0.5, 7, 1001, 0) + b"\xff\xff\xff", first)
     total = xxhash.xxh3_64_intdigest(f"{first:016x} 2 {second}".encode())
     expected = ["rows/1", total, {f"{first:016x}": [2, second, "a.csv"]}]
     assert json.loads(read_cursor(trial.cluster.batches[0])) == expected

@@ -154,7 +154,7 @@ def iterate_cursors(client: "Client", producer: str) -> Iterator[str]:
     """Yield the producer's cursors in the job's log, which only an operator's certificate may read."""
     from livestage.client.errors import AccessDeniedError
 
-    with contextlib.suppress(AccessDeniedError):
+    try:
         step, status = client.get_log_info().first_step, client.get_status()
         if status.tail > status.head:
             print_notice(f"waiting for step {status.tail} to commit")
@@ -164,6 +164,8 @@ def iterate_cursors(client: "Client", producer: str) -> Iterator[str]:
                 if record.batch.producer == producer and (cursor := read_cursor(batch)):
                     yield cursor
             step += len(entries)
+    except AccessDeniedError:
+        print_notice("this certificate may not read the job's log. Run the feed once with an operator's")
 
 
 def select_proposer(batcher: "Batcher", stated: Schema, job: "JobConfig") -> "SeriesProposer | None":

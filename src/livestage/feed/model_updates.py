@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
 
 from livestage.feed.batcher import Batcher
 from livestage.protocol.errors import InvalidInputError
@@ -59,20 +60,14 @@ def _blame_model_code(manifest: JobManifest) -> Iterator[None]:
         ) from error
 
 
+@dataclass
 class ModelTracker:
     """Gives `batcher` the job's model when an update has changed that or its options."""
 
-    def __init__(
-        self,
-        manifest: JobManifest,
-        get_manifest: Callable[[float], JobManifest],
-        batcher: Batcher,
-        create_batcher: Callable[[JobConfig], Batcher],
-    ) -> None:
-        self._manifest = manifest
-        self._get_manifest = get_manifest
-        self._batcher = batcher
-        self._create_batcher = create_batcher
+    _manifest: JobManifest
+    _get_manifest: Callable[[float], JobManifest]
+    _batcher: Batcher
+    _create_batcher: Callable[[JobConfig], Batcher]
 
     def describe_model(self) -> str:
         """Return the job and the revision whose model builds the batches."""

@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from livestage.feed.files.access import Signature
+from livestage.feed.files.access import ListedFile, Signature
 from livestage.feed.files.names import Rotations, get_unrotated_base, remove_compression_suffix
 from livestage.feed.source import Position, SourceChangedError
 
@@ -52,6 +52,8 @@ class FileRecord(Struct, frozen=True, array_like=True):
 
     partition: str
     modification_time_ns: int
+    inode: int
+    size: int
     header: tuple[str, ...] | None
     is_link: bool
     end: Position | None = None
@@ -112,28 +114,26 @@ class Identifier:
         self,
         index: FileIndex,
         positions: Mapping[str, Position],
-        names: Collection[str],
+        files: Mapping[str, ListedFile],
         declarations: Declarations,
         rules: Rules,
         report: Callable[[str], None],
     ) -> None:
-        self._heads = index.heads
-        self._positions = positions
-        self._declarations = declarations
-        self._rules = rules
-        self._report = report
+        self._heads, self._positions = index.heads, positions
+        self._declarations, self._rules, self._report = declarations, rules, report
         self._records = dict(index.records)
         """As they were before this scan."""
         self._unseen_partitions = positions.keys() - self._heads.keys()
         """The index was lost, or is older than these."""
         for partition, position in positions.items():
             if partition in self._unseen_partitions:
-                self._records[position.name] = FileRecord(partition, 0, None, False)
+                self._records[position.name] = FileRecord(partition, 0, 0, 0, None, False)
         self._earlier_names: dict[str, list[str]] = {}
         for name, record in self._records.items():
             self._earlier_names.setdefault(record.partition, []).append(name)
-        self._names = names
-        self.rotations = Rotations([*names, *self._records])
+        self._files, self._recency = files, {partition: index for index, partition in enumerate(positions)}
+        self.rotations = Rotations([*files, *self._records])
+        self.groups = self.rotations.sort_names(files)
         self._holders: dict[str, list[str]] = {}
         self._partitions: dict[tuple[str, str], dict[str, None]] = defaultdict(dict)
         """By key, and by the current name of a file that can continue them. That is empty for any file."""
@@ -203,6 +203,12 @@ class Identifier:
         candidates = (item for item in self._list_candidates(name, probe) if item not in self._holders)
         return next((item for item in candidates if self._had_partition(name, item)), None)
 
+    def find_unrotated_file(self, name: str) -> str | None:
+        """Return the current file of the new part `name` if it has its earlier rows, so was not rotated."""
+        record = self._records.get(current := self.rotations.get_current_name(name))
+        is_unrotated = record and current in self._holders.get(record.partition, ()) and name != current
+        return current if is_unrotated and self._rules.is_strict else None
+
     def identify_file(self, name: str, probe: Probe, is_start_of: Callable[[str], bool]) -> Decision:
         """`is_start_of` tells whether another file starts with all rows of this one."""
         if (match := self.find_match(name, probe)) is not None:
@@ -231,9 +237,9 @@ class Identifier:
     def _identify_successor(self, name: str, probe: Probe, partition: str) -> Decision:
         """The file is the only one with the partition's rows."""
         is_related, earlier_names = self._is_related(name, partition), self._earlier_names.get(partition, [])
-        is_explained = bool(earlier_names) or partition in self._unseen_partitions
+        is_explained = (is_unseen := partition in self._unseen_partitions) or bool(earlier_names)
         if self._heads.get(partition) != 0:
-            is_explained |= is_related
+            is_explained = is_related or is_unseen or self._is_renamed(name, probe, partition)
         elif not (self.rotations.is_rotated(name) or self._has_time(probe, partition)):
             is_explained &= not all(map(self.rotations.is_rotated, earlier_names))
         if self._rules.is_strict and not is_explained:
@@ -318,10 +324,16 @@ class Identifier:
             return is_same_stem or (holders[0] == name and self._is_related(name, partition))
         if self._heads.get(partition) != 0 or self._is_related(name, partition):
             return True
-        # A renaming keeps the time of a file that has not grown, except in a mirror that shifts all names.
-        is_renamed = self._has_time(probe, partition) or any(map(self._names.__contains__, earlier_names))
         has_grown = probe.end is None or probe.end.offset > offset
-        return bool(earlier_names) and holders[0] == name and (has_grown or is_renamed)
+        is_renamed = has_grown or self._is_renamed(name, probe, partition)
+        return bool(earlier_names) and holders[0] == name and is_renamed
+
+    def _is_renamed(self, name: str, probe: Probe, partition: str) -> bool:
+        """A renaming keeps the time, or the inode of a file that has grown. A mirror can shift all names."""
+        earlier_names, (inode, size, _) = self._earlier_names.get(partition, []), self._files[name].signature
+        records = (self._records[earlier_name] for earlier_name in earlier_names)
+        has_grown = any(record.inode == inode and record.size < size for record in records)
+        return has_grown or self._has_time(probe, partition) or any(n in self._files for n in earlier_names)
 
     def _has_time(self, probe: Probe, partition: str) -> bool:
         records = (self._records[name] for name in self._earlier_names.get(partition, ()))
@@ -351,8 +363,18 @@ class Identifier:
             record = self._records.get(earlier_name)
             is_fed = record is not None and record.partition in self._positions
             if record and is_fed and record.partition not in self._holders and not record.is_link:
-                return record.partition
+                return None if self._is_rotated_out(record.partition, name) else record.partition
         return None
+
+    def _is_rotated_out(self, partition: str, name: str) -> bool:
+        """Whether a rotation has moved rows that were read after `partition` to an older part than `name`."""
+        names = self.groups[self.rotations.get_current_name(name)]
+        older_names = set(names[: names.index(name)])
+        return any(
+            older_names.intersection(self._holders.get(other, ())).difference(earlier_names)
+            for other, earlier_names in self._earlier_names.items()
+            if self._recency.get(other, -1) > self._recency[partition]
+        )
 
     def _describe_rows(self, partition: str) -> str:
         row_count, _, name = self._positions[partition]

@@ -36,7 +36,8 @@ class PipeSource(CsvInput):
 
     def prepare_schema(self) -> None:
         while not self.is_schema_proposed:
-            self._extend_from_sample()
+            samples = [self.read_sample()]
+            self.extend_schema(samples, not self._has_ended and len(self._sample) < MAX_SAMPLE_BYTES)
 
     def check_partitions(
         self, submitted: Mapping[str, Position], read: Mapping[str, Position]
@@ -84,10 +85,6 @@ class PipeSource(CsvInput):
         """Series need no identity, since their repeated rows add nothing."""
         is_repeated = self.options.is_strict() and not self.options.declarations.is_new(self.name)
         return next(reversed(list(positions)), None) if is_repeated else None
-
-    def _extend_from_sample(self) -> None:
-        sample = self.read_sample()
-        self.extend_schema([sample], can_wait=not self._has_ended and len(self._sample) < MAX_SAMPLE_BYTES)
 
     def _scan_sample(self) -> tuple[RowScanner, list[Chunk]]:
         """The pipe may have a header that a stored schema lacks."""
