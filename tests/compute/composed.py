@@ -6,7 +6,6 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
-from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest
 from livestage.compute.model import PipelineModel, load_model, split_sequential
 from livestage.protocol.job import BUILD_VERSION, COMPUTE_VERSION, JobConfig
@@ -14,7 +13,7 @@ from livestage.protocol.state import describe_state
 from livestage.storage.snapshots import SnapshotReader
 from tests.compute import components
 from tests.compute.components import LENGTH, WIDTH
-from tests.compute.pipeline import LocalPipeline
+from tests.compute.pipeline import LocalPipeline, create_executor
 
 IGNORED_LABEL = -100
 
@@ -124,7 +123,7 @@ def assert_restarts_keep_the_bits(job, batches, directory):
             assert describe_state(image.data) == image.descriptor
             executor.load(image)
         stage = index % job.stage_count
-        disturbed.executors[stage] = TorchStageExecutor(job, stage)
+        disturbed.executors[stage] = create_executor(job, stage)
         with SnapshotReader(path) as reader:
             disturbed.executors[stage].load(reader.read_image(stage))
         undisturbed.run_step(batch)
