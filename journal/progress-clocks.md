@@ -20,6 +20,9 @@ The rule is now the same for each: only the role's own progress resets its timeo
 `Handover` and `Node` had five timers for three obstacles: no witness, an unreachable API, and too few workers. Two of them allowed one resignation in 30 s. One clock now times
 whichever obstacle lasts. Its timeout doubles with each resignation, until the coordinator has led for 10 s without an obstacle.
 
+**Wrong guess.** That timeout first ended at 60 s, like a refusal's, and the factor of the elections multiplies it. When each new leader was cut from the workers in turn,
+commits stopped for up to 50 s in the simulator, and for 25 s on real processes. It now ends at 15 s, and the simulator's longest stop is 17 s.
+
 A wait for a witness is no obstacle if every worker reports that it is writing that witness, since a successor would wait for the same disks.
 
 ## Elections

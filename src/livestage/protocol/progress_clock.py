@@ -1,6 +1,6 @@
 """The clock by which a role notices that it makes no progress. See journal/progress-clocks.md."""
 
-from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
+from livestage.protocol.timeouts import compute_backoff
 
 
 class ProgressClock:
@@ -9,7 +9,8 @@ class ProgressClock:
     The owner passes monotonic times, and reports only its own progress: no heartbeat or generation is any.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, max_timeout_s: float) -> None:
+        self._max_timeout_s = max_timeout_s
         self._start_time: float | None = None
         self._expiry_count = 0
 
@@ -24,7 +25,7 @@ class ProgressClock:
         """Call it while an obstacle lasts. Return true, and stop, once that has lasted for the timeout."""
         if self._start_time is None:
             self._start_time = now
-        timeout_s = compute_backoff(initial_timeout_s, self._expiry_count, TIMEOUTS.absence_s)
+        timeout_s = compute_backoff(initial_timeout_s, self._expiry_count, self._max_timeout_s)
         if now - self._start_time < timeout_s:
             return False
         self._start_time, self._expiry_count = None, self._expiry_count + 1

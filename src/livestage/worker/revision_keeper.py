@@ -62,7 +62,7 @@ class RevisionKeeper:
         self._report = report
         self._checked_revision = self._current_revision = checked_revision
         self._selection = SelectRevisions(checked_revision, None, retains_earlier=False)
-        self._refusal_clock = ProgressClock()
+        self._refusal_clock = ProgressClock(TIMEOUTS.absence_s)
 
     def get_proposal_result(self, session: StageSession | None) -> ProposalResult | None:
         """A trial that passed without a state is repeated once the worker has one."""

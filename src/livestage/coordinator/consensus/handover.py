@@ -18,6 +18,8 @@ Key = TypeVar("Key")
 
 MAX_TRACKED_COUNT = 4096
 MAX_REPORTED_PRODUCERS = 8
+MAX_RESIGNATION_TIMEOUT_S = 15.0
+"""Half of P4's 30 s. The rest is for detecting the obstacle, the election and the next commit."""
 ANY_CLIENT = ""
 """Replaces the producer's name if a client has said that it cannot reach the leader."""
 
@@ -40,7 +42,7 @@ class Handover:
         """By producer, when it last came back with such a request."""
         self._submission_times: dict[str, float] = {}
         """By producer, when it last reached this leader."""
-        self._clock = ProgressClock()
+        self._clock = ProgressClock(MAX_RESIGNATION_TIMEOUT_S)
         self._working_start_time = 0.0
         """Since when this coordinator has led without an obstacle."""
 
