@@ -102,8 +102,9 @@ def main():
     arguments = parser.parse_args()
     retain_freed_memory()
     job = create_sized_job(3, int(arguments.state_mb * 1e6), int(arguments.activation_mb * 1e6), 2)
-    with contextlib.closing(ExecutorTemplate(build_manifest(job), 1)) as template:
-        print(json.dumps(run_event_loop(measure_forms(job, template, arguments.steps))))
+    manifest = build_manifest(job)
+    with contextlib.closing(ExecutorTemplate(manifest, 1)) as template:
+        print(json.dumps(run_event_loop(measure_forms(manifest.config, template, arguments.steps))))
 
 
 if __name__ == "__main__":
