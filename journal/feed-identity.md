@@ -15,7 +15,7 @@ its lines. `file_identity.py` and the five modules around it had 1,313 lines, an
 | Keep the read log, and back it up with the job | What the manual said. A log from another moment misplaced rows after a change of the batch size |
 | All positions in each batch | Not built: 10,000 files need about 600 kB a batch |
 | A cursor with the 16 latest positions and an XOR digest of all, and the rest in a state file | Chosen. The digest proves that the file belongs to the cursor, so any copy of it is safe |
-| Store each batch's positions in the state file | The prototype. It costs a sync a batch. Storing a position only when it leaves the cursor costs none for up to 16 growing files |
+| Store each batch's positions in the state file | As in [the feed's prototype](feed-schema.md#the-prototype). It costs a sync a batch. Storing a position only when it leaves the cursor costs none for up to 16 growing files |
 
 A lost state file with more than 16 files is rebuilt from the cursors in the job's log. If that is trimmed too, the feed stops: 4 KiB cannot hold any number of positions.
 

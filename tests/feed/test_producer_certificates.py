@@ -8,7 +8,7 @@ from livestage.testbed.cluster import LocalCluster
 from tests.commands import run_command
 from tests.operations.helpers import create_job
 from tests.operations.model import Regressor
-from tests.provisioning.test_client_access import add_operator
+from tests.provisioning.helpers import add_operator
 
 pytestmark = pytest.mark.cluster
 
