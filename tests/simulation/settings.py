@@ -8,6 +8,7 @@ from dataclasses import dataclass, field, replace
 
 import pytest
 
+from livestage.protocol import hash_seed
 from livestage.protocol.state import MIN_CHUNK_SIZE
 from livestage.storage import log_format
 from livestage.worker import catch_up, checkpoint_schedule, record_prefetcher, record_store
@@ -73,6 +74,9 @@ ONE_STAGE = replace(SLOW_COPIES, shape=replace(SLOW_COPIES.shape, stage_count=1)
 def scale_down_limits(settings: Settings) -> Iterator[None]:
     """Shrink the product's size limits, so that a run of 50 small steps checkpoints and prunes."""
     with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(
+            hash_seed, "_STARTUP_VALUE", ""
+        )  # Simulated hosts do not have this process's variables.
         patch.setattr(checkpoint_schedule, "MAX_REPLAY_STEPS", settings.checkpoint_interval_steps)
         patch.setattr(log_format, "STEPS_PER_SEGMENT", settings.steps_per_segment)
         patch.setattr(log_format, "TRIM_MARGIN_STEPS", settings.trim_margin_steps)
