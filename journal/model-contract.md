@@ -107,5 +107,6 @@ It compared ordinary models with a plain PyTorch loop, on batches of varying siz
 | An input with a gradient and the row count first has rows | A position embedding halted a step whose length equalled that count. After a frozen stage, no input has a gradient | Only the largest input is followed |
 | Comparing references is cheap | With a stored tokenizer, a tiny GPT's step took 1,041 ms of CPU time instead of 79, in one run | Over 1,024 items are not compared for each layer: 314 ms |
 
-A branch on a new shape still escapes the audit in a stage with a time-major input. The previous stage could send the row dimension, but only its discarded audit pass knows that, and
-a payload must not depend on which shapes a process has seen. One microbatch for all such models would also refuse them with shards.
+A branch on a new shape escaped the audit in a stage with a time-major input. The previous stage could send the row dimension, but only its discarded audit pass knows that, and
+a payload must not depend on which shapes a process has seen. One microbatch for all such models would also refuse them with shards. So the manifest stores the dimension that `check` finds
+with 7 and 11 rows, and the audit follows the rows through a linear layer's flattening. An input that is already flattened stays open: its shape does not show whether rows or positions vary faster.

@@ -78,7 +78,10 @@ def start_pipeline(job):
     """Return a pipeline with the split and the microbatch count that the job's manifest gives."""
     manifest = build_manifest(job)
     config = replace(manifest.config, microbatch_count=manifest.microbatch_count)
-    return LocalPipeline(config, min_microbatch_rows=manifest.min_microbatch_rows)
+    pipeline = LocalPipeline(config, min_microbatch_rows=manifest.min_microbatch_rows)
+    for executor, dimension in zip(pipeline.executors, manifest.row_dimensions or (), strict=False):
+        executor.row_dimension = dimension
+    return pipeline
 
 
 def assert_equals_unsplit(pipeline, batches, directory):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from torch import nn
 from torch.nn import functional
 
+from livestage.compute.executor_factory import create_stage_executor
 from livestage.compute.manifest import build_manifest
 from livestage.compute.model import PipelineModel, split_sequential
 from livestage.protocol.errors import InvalidInputError
@@ -197,23 +198,53 @@ class TimeMajorModel(FunctionModel):
 
     class Layer(FunctionLayer):
         def forward(self, values):
-            return super().forward(values.transpose(0, 1))
+            hidden = self.linear(values).tanh().transpose(0, 1)
+            return hidden + FUNCTIONS[self.name](self, hidden) if len(values) >= self.min_length else hidden
 
     def build_unsplit(self):
         layer = self.Layer(self.name, self.min_length)
         return nn.Sequential(self.Input(WIDTH, WIDTH), layer, nn.Linear(WIDTH, 1))
 
 
-UNTRACKED_ROWS = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the audit expects the rows in the first dimension"
+class FlattenedModel(FunctionModel):
+    class Input(nn.Linear):
+        def forward(self, values):
+            return super().forward(values).flatten(0, 1), torch.arange(values.shape[1])
+
+    class Layer(FunctionLayer):
+        def forward(self, arguments):
+            return super().forward(arguments[0].unflatten(0, (-1, len(arguments[1]))))
+
+    build_unsplit = TimeMajorModel.build_unsplit
+
+
+FLATTENED_ROWS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the shapes do not show the order of flattened rows"
 )
 
 
-@pytest.mark.parametrize("model", [FrozenStartModel, pytest.param(TimeMajorModel, marks=UNTRACKED_ROWS)])
-def test_branch_on_a_new_shape_halts_with_another_input(model):
-    pipeline = start_pipeline(create_job(model, name="mean", min_length=9))
+@pytest.mark.parametrize("length", [9, 12])
+@pytest.mark.parametrize(
+    "model", [FrozenStartModel, TimeMajorModel, pytest.param(FlattenedModel, marks=FLATTENED_ROWS)]
+)
+def test_branch_on_a_new_shape_halts_with_another_input(model, length):
+    pipeline = start_pipeline(create_job(model, name="mean", min_length=EXAMPLE_LENGTH + 1))
+    pipeline.run_step(create_batch(5))
     with pytest.raises(InvalidInputError, match="rule 'rows'"):
-        pipeline.run_step(create_batch(9))
+        pipeline.run_step(create_batch(length))
+
+
+@pytest.mark.parametrize("name", ["time_major", "recurrent", "heads"])
+def test_time_major_input_halts_at_no_length(tmp_path, name):
+    pipeline = start_pipeline(create_job(TimeMajorModel, name=name))
+    assert pipeline.job.microbatch_count == 4
+    assert_equals_unsplit(pipeline, [create_batch(length) for length in (1, 2, 4, 8, 9)], tmp_path)
+
+
+def test_executor_of_a_worker_gets_the_row_dimension():
+    manifest = build_manifest(create_job(TimeMajorModel))
+    dimensions = [create_stage_executor(manifest, stage, False).row_dimension for stage in range(3)]
+    assert dimensions == [None, 1, 0]
 
 
 class PositionModel(FunctionModel):
