@@ -76,7 +76,7 @@ def scale_down_limits(settings: Settings) -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(
             hash_seed, "_STARTUP_VALUE", ""
-        )  # Simulated hosts do not have this process's variables.
+        )  # Simulated hosts have no variables.
         patch.setattr(checkpoint_schedule, "MAX_REPLAY_STEPS", settings.checkpoint_interval_steps)
         patch.setattr(log_format, "STEPS_PER_SEGMENT", settings.steps_per_segment)
         patch.setattr(log_format, "TRIM_MARGIN_STEPS", settings.trim_margin_steps)
