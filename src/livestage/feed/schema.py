@@ -6,6 +6,7 @@ This module does not import pyarrow.
 import codecs
 import enum
 import re
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -58,7 +59,8 @@ class Role(enum.StrEnum):
 
 VALUE_ROLES = frozenset({Role.VALUE, Role.GAUGE, Role.RISING_GAUGE, Role.COUNTER, Role.COUNTER32})
 INDEX_FORMAT = "index"
-NAMED_TIME_FORMATS = ("date", "dmy", "mdy", "ymd", "unix", "spreadsheet", "week", INDEX_FORMAT)
+DATE_FORMATS = ("date", "dmy", "mdy", "ymd")
+NAMED_TIME_FORMATS = (*DATE_FORMATS, "unix", "spreadsheet", "week", INDEX_FORMAT)
 DateOrder = Literal["dmy", "mdy", "ymd"]
 
 
@@ -122,6 +124,9 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
     """Of files without a byte-order mark."""
     date_order: DateOrder | None = None
     """Restricts the `time_formats` that are proposed."""
+    date_orders: dict[str, DateOrder] = {}
+    decimals: dict[str, Literal[".", ","]] = {}
+    """Both override a layout's notation for the files whose name starts with the key."""
     ambiguous_zone: str | None = None
     """The zone that an abbreviation such as BST stands for."""
     missing: tuple[str, ...] = ()
@@ -169,10 +174,22 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
         layout = structs.replace(layout, **{key: value for key, value in values.items() if value is not None})
         return structs.replace(layout, delimiter=layout.delimiter or ",")
 
+    def resolve_file_layout(self, layout: Layout, name: str) -> Layout:
+        """Return the resolved `layout` with the keys that are set for the file `name`."""
+        if (order := get_file_key(self.date_orders, name)) and layout.time_formats:
+            formats = (order if item in DATE_FORMATS else item for item in layout.time_formats)
+            layout = structs.replace(layout, time_formats=tuple(formats))
+        return structs.replace(layout, decimal=get_file_key(self.decimals, name) or layout.decimal)
+
     def has_dates(self) -> bool:
         """Whether the times of the series are Unix times, directly or by a time table, and no index."""
         formats = [self.resolve_layout(layout).time_formats for layout in self.layouts]
         return any(item not in (None, (INDEX_FORMAT,)) for item in formats)
+
+
+def get_file_key(values: Mapping[str, str], name: str) -> str | None:
+    """Return the value for the longest prefix of the file's `name`."""
+    return values.get(max(filter(name.startswith, values), key=len, default=""))
 
 
 def format_setting(key: str, value: object) -> str:

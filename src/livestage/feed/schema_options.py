@@ -56,7 +56,7 @@ def create_stated_schema(
 def override_keys(base: Schema, stated: Schema) -> Schema:
     """Return `base` with each key that `stated` sets."""
     values: dict[str, Any] = _get_set_keys(stated)
-    values |= {"columns": base.columns | stated.columns, "metrics": base.metrics | stated.metrics}
+    values |= {key: getattr(base, key) | value for key, value in values.items() if isinstance(value, dict)}
     return structs.replace(base, **values)
 
 

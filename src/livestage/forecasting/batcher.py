@@ -114,13 +114,14 @@ class WindowBatcher(SeriesBatcher):
             SeriesDataset(schema, self.notices, MAX_RETAINED_OBSERVATIONS),
             RowCounts(),
         )
-        parts = iter(state)
+        self._monitor, parts = IdMonitor(), iter(state)
         if (first_part := next(parts, None)) is not None:
             self._counts = msgspec.msgpack.decode(first_part, type=RowCounts)
             if self._counts.version != STATE_VERSION:
                 raise InvalidInputError(
                     f"the stored series have version {self._counts.version}, expected {STATE_VERSION}"
                 )
+            self._monitor.restore_rows(next(parts))
             self.dataset.restore_parts(parts)
         if cursor.row_count > self._counts.get_total():
             self._counts.proven_count, self._counts.proven_time = cursor
@@ -185,6 +186,7 @@ class WindowBatcher(SeriesBatcher):
 
     def encode_state(self) -> Iterator[bytes]:
         yield msgspec.msgpack.encode(self._counts)
+        yield self._monitor.encode_rows()
         yield from self.dataset.encode_parts()
 
     def can_keep_state(self, earlier: Schema, schema: Schema) -> bool:

@@ -71,6 +71,17 @@ def check_slots(name: str, times: FloatArray, offsets: FloatArray, values: Float
         )
 
 
+def mark_undecided(grid: Grid, values: FloatArray) -> NDArray[np.bool_]:
+    """Mark the observations in a stream's latest slots that have different values.
+
+    Further rows can still lead to their refusal, so their mean is not yet used.
+    """
+    is_recent = np.arange(len(values)) >= len(values) - WINDOW_LENGTH
+    is_recent |= grid.times >= grid.times[-1] - CLOCK_CHANGE_S
+    is_collision = is_recent[1:] & (np.diff(grid.offsets) == 0) & _mark_distinct(grid.times, values)
+    return np.isin(grid.offsets, grid.offsets[1:][is_collision])
+
+
 def _mark_distinct(times: FloatArray, values: FloatArray) -> NDArray[np.bool_]:
     """Mark the later values that differ from an earlier one by more than their rounding.
 

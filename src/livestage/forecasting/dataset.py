@@ -62,7 +62,8 @@ class SeriesDataset:
         self.schema = schema
         self.index = SeriesIndex()
         self.store = SeriesStore(max_observation_count)
-        self.roles = MetricRoles(self.index, self._get_sample, notices, max_observation_count is not None)
+        self._is_stream = max_observation_count is not None
+        self.roles = MetricRoles(self.index, self._get_sample, notices, self._is_stream)
         self.trainable_indices: list[int] = []
         """The series that have `MIN_OBSERVATION_COUNT` observations, in the order of their keys."""
         self._notices = notices
@@ -217,7 +218,20 @@ class SeriesDataset:
             return Series(name, np.zeros(0, np.int64), np.zeros(0), None)
         if role in COUNTER_ROLES and self._time_table.scale is not None:
             grid, values = self._create_checked_grid(series_index, is_counter=True)
+        if self._is_stream and self._has_slot_check(series_index):
+            if (is_undecided := collisions.mark_undecided(grid, values)).any():
+                message = "rows that share a slot are not used until later rows show that they are one series"
+                self._notices.report_once(f"series {name}: {message}", message)
+            if is_undecided.all():
+                return Series(name, np.zeros(0, np.int64), np.zeros(0), None)
+            offsets, values = grid.offsets[~is_undecided], values[~is_undecided]
+            grid = grid._replace(times=grid.times[~is_undecided], offsets=offsets - offsets[0])
         return build_series(name, grid, values, role)
+
+    def _has_slot_check(self, series_index: int) -> bool:
+        """Files that are stated to be parts of one series may overlap."""
+        is_merged = self.schema.file_id is False and np.ptp(self.store.get_observations(series_index)[2])
+        return self.schema.duplicates == "limit" and not is_merged
 
     def _create_checked_grid(self, series_index: int, is_counter: bool) -> tuple[Grid, FloatArray]:
         name, schema = self.index.get_key(series_index).get_name(), self.schema
@@ -231,7 +245,7 @@ class SeriesDataset:
         grid = create_grid(name, times, scale, interval)
         if schema.file_id is None:
             collisions.check_files(name, grid, values, file_labels)
-        if schema.duplicates == "limit" and (schema.file_id is not False or not np.ptp(file_labels)):
+        if self._has_slot_check(series_index):
             collisions.check_slots(name, times, grid.offsets, values)
         return grid, values
 

@@ -4,6 +4,7 @@ import re
 from collections import deque
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -111,6 +112,25 @@ class IdMonitor:
             table.sort_rows(id_columns, has_file_id(schema, id_columns))
             check_hidden_ids(table, candidates, list(table.numbers), is_sample=False)
             self._unchecked_counts[key] = 0
+
+    def encode_rows(self) -> bytes:
+        """A stream stores the recent rows, so that many short runs are checked as one long run is."""
+        return msgspec.msgpack.encode(
+            [_encode_part(rows) for parts in self._parts.values() for rows in parts]
+        )
+
+    def restore_rows(self, data: bytes) -> None:
+        for stem, times, stream in msgspec.msgpack.decode(data, type=list[tuple[str, bytes, bytes]]):
+            table = pa.ipc.open_stream(stream).read_all()
+            rows = Rows(stem, np.zeros(len(table), np.int64), table, np.frombuffer(times, "<f8"), stem=stem)
+            self._parts.setdefault(table.schema, deque(maxlen=MAX_RECENT_READS)).append(rows)
+            self._unchecked_counts[table.schema] = MAX_RECENT_CELLS
+
+
+def _encode_part(rows: Rows) -> tuple[str, bytes, bytes]:
+    with pa.ipc.new_stream(sink := pa.BufferOutputStream(), rows.table.schema) as writer:
+        writer.write_table(rows.table)
+    return get_file_stem(rows), np.asarray(rows.times, "<f8").tobytes(), sink.getvalue().to_pybytes()
 
 
 def check_hidden_ids(table: Table, names: Sequence[str], value_names: Sequence[str], is_sample: bool) -> None:

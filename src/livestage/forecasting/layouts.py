@@ -11,7 +11,8 @@ from livestage.feed.column_names import is_influx_header
 from livestage.feed.csv_reader import numbers
 from livestage.feed.csv_reader.conversion import TableConverter
 from livestage.feed.proposer.names import TIME_NAME
-from livestage.feed.proposer.proposal import propose_decimal, store_layout
+from livestage.feed.proposer.notations import propose_decimal
+from livestage.feed.proposer.proposal import store_layout
 from livestage.feed.proposer.samples import LayoutSample
 from livestage.feed.proposer.summaries import select_required_column
 from livestage.feed.rows import Rows
@@ -68,7 +69,7 @@ def _propose_layout(sample: LayoutSample, schema: Schema) -> Schema:
         ]
         sample.layout = structs.replace(
             layout,
-            decimal=layout.decimal or propose_decimal(sample, value_names),
+            decimal=layout.decimal or propose_decimal(sample, value_names, schema),
             has_text_values=layout.has_text_values or is_influx_header(layout.header) or None,
             required_column=layout.required_column
             or (select_required_column(sample, dated) if dated else None),
@@ -99,13 +100,11 @@ def _convert_sample(sample: LayoutSample, schema: Schema) -> Iterator[SampleRows
         rows = converter.create_rows()
         if 2 * len(rows) < len(item.table.records) and schema.on_invalid == "stop":
             converter.check_rows()
-        cells = rows.table
+        cells, decimal = rows.table, schema.resolve_file_layout(layout, item.file.name).decimal
         columns = dict(zip(cells.column_names, cells.columns, strict=True))
         for name in value_names if not rows.is_time_table else ():
             texts = columns[name].combine_chunks()
-            columns[name] = numbers.parse_numbers(
-                texts, layout.decimal, layout.delimiter, schema.missing
-            ).values
+            columns[name] = numbers.parse_numbers(texts, decimal, layout.delimiter, schema.missing).values
         table = pa.table(columns)
         if len(rows):
             yield SampleRows(replace(rows, table=table, stem=item.file.stem), cells, item.table.titles)

@@ -20,6 +20,7 @@ from livestage.feed.proposer.time_formats import (
     propose_time_formats,
 )
 from livestage.feed.schema import (
+    DATE_FORMATS,
     INDEX_FORMAT,
     Layout,
     Role,
@@ -62,9 +63,10 @@ def propose_times(sample: LayoutSample, schema: Schema) -> Layout:
     locate, others = partial(sample.locate_cell, name), [item for item in others if item != name]
     layout = structs.replace(layout, time_column=name)
     if layout.time_formats is None:
-        formats = propose_time_formats(name, sample.list_columns(name), layout, schema.date_order, locate)
+        columns = sample.list_columns(name, schema.date_orders)
+        formats = propose_time_formats(name, columns, layout, schema.date_order, locate)
         layout = structs.replace(layout, time_formats=formats)
-    if set(layout.time_formats or ()) <= {"date", *dates.DATE_ORDERS}:
+    if set(layout.time_formats or ()) <= set(DATE_FORMATS):
         if layout.clock_columns is None:
             layout = structs.replace(
                 layout, clock_columns=_select_clocks(sample, layout, others, schema) or None

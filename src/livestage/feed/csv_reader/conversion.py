@@ -34,7 +34,8 @@ class TableConverter:
         self, source_name: str, schema: Schema, layout: Layout, titles: Sequence[str], records: Records
     ) -> None:
         """`layout` is resolved. `titles` are the header's cells, which may state a zone or a unit."""
-        self._source_name, self._schema, self._layout, self._records = source_name, schema, layout, records
+        self._source_name, self._schema, self._records = source_name, schema, records
+        self._layout = schema.resolve_file_layout(layout, source_name)
         self._titles = dict(zip(layout.names, titles, strict=True))
         self._problems: list[_Problem] = []
         self._is_omitted = np.zeros(len(records), bool)

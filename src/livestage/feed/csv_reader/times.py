@@ -16,7 +16,7 @@ from livestage.feed.csv_reader.dates import DATE_ORDERS, MIDNIGHT, TIME_RANGE, p
 from livestage.feed.csv_reader.numbers import is_missing, parse_numbers
 from livestage.feed.csv_reader.records import Mask, match_cells, to_numpy
 from livestage.feed.csv_reader.zones import find_minute_count, find_zone, is_ambiguous_zone
-from livestage.feed.schema import INDEX_FORMAT, Layout, SchemaError, format_setting
+from livestage.feed.schema import DATE_FORMATS, INDEX_FORMAT, Layout, SchemaError, format_setting
 
 FloatArray = NDArray[np.float64]
 
@@ -30,7 +30,6 @@ PLACEHOLDER = r"^(0+(\.0*)?|-1|9{10,}|253402300799(999|000)?|0000-00-00.*)$"
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _ISO_TIME = r"^\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d{1,6})?)?)?$"
-_DATE_FORMATS = ("date", *DATE_ORDERS)
 
 
 class TimeNotation(NamedTuple):
@@ -76,7 +75,7 @@ def explain_invalid_time(cell: str, notation: TimeNotation) -> SchemaError:
     formats = list(notation.layout.time_formats or ())
     for time_format in formats:
         try:
-            if time_format in _DATE_FORMATS or "%" in time_format:
+            if time_format in DATE_FORMATS or "%" in time_format:
                 _parse_text(cell, time_format, notation)
         except SchemaError as error:
             return error
@@ -102,7 +101,7 @@ def _parse_format(cells: pa.Array, time_format: str, notation: TimeNotation) -> 
         times = convert_numbers(numbers.values)
         return times if numbers.units is None else np.where(numbers.units == "", times, np.nan)
     times, is_iso = np.full(len(cells), np.nan), np.zeros(len(cells), bool)
-    if time_format in _DATE_FORMATS and notation.zone == "UTC":
+    if time_format in DATE_FORMATS and notation.zone == "UTC":
         try:
             plain = pc.utf8_rtrim(cells, "Z")
             is_iso = match_cells(plain, _ISO_TIME)
@@ -123,7 +122,7 @@ def _parse_format(cells: pa.Array, time_format: str, notation: TimeNotation) -> 
 def _parse_text(cell: str, time_format: str, notation: TimeNotation) -> float:
     """Return NaN if `cell` lacks the format. Raise `SchemaError` if a key can give it a time."""
     cell, _, row_zone = cell.partition("\0")
-    if time_format in _DATE_FORMATS and (match := TIME_RANGE.fullmatch(cell)):
+    if time_format in DATE_FORMATS and (match := TIME_RANGE.fullmatch(cell)):
         if notation.layout.has_time_ranges is None:
             settings = (format_setting("has_time_ranges", value) for value in (True, False))
             raise SchemaError("may end with a time range or a UTC offset", *settings)

@@ -14,8 +14,9 @@ from livestage.feed.files.csv_input import CsvInput
 from livestage.feed.files.identity import Decision, Declarations, FileIndex, FileRecord, Probe, get_key
 from livestage.feed.files.names import Rotations, is_compressed, remove_compression_suffix
 from livestage.feed.files.scanner import FileScanner, skip_rows
+from livestage.feed.proposer.notations import check_notation
 from livestage.feed.proposer.proposal import SampleFile
-from livestage.feed.schema import SchemaError, UnknownHeaderError
+from livestage.feed.schema import SampleTooSmallError, SchemaError, UnknownHeaderError
 from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
 from livestage.protocol.errors import InvalidInputError
 
@@ -36,6 +37,7 @@ class _OpenScanner:
     verification_time: float = 0.0
     """When the next comparison from the start is due."""
     is_verified: bool = True
+    notation_check_time: float = 0.0
 
 
 @dataclass
@@ -149,6 +151,11 @@ class Scan:
                 return None
             if item.is_verified:
                 item.verification_time = start_time + (time.monotonic() - start_time) / MAX_VERIFICATION_SHARE
+            if start_time >= item.notation_check_time:
+                self._check_notation(name)
+                item.notation_check_time = (
+                    start_time + (time.monotonic() - start_time) / MAX_VERIFICATION_SHARE
+                )
         self._history.scanners[name] = item
         return item
 
@@ -164,6 +171,7 @@ class Scan:
             return self._read_probe(name, extra_offset)
 
     def _read_probe(self, name: str, extra_offset: int) -> Probe | None:
+        self._check_notation(name)
         file, scanner = self.files[name], self._create_scanner(name, is_quiet=True)
         digests: dict[int, int | None] = {}
 
@@ -200,6 +208,16 @@ class Scan:
             self._source.notices.report_names("found no data rows in", [name] * bool(file.signature.size))
             return None
         return Probe(get_key(scanner.first_digest), head, digests, end, file.modification_time_ns)
+
+    def _check_notation(self, name: str) -> None:
+        file, scanner = (
+            SampleFile(name, partial(read_start, self.files[name])),
+            self._create_scanner(name, True),
+        )
+        try:
+            check_notation(file, scanner.reader, self._source.schema)
+        except SampleTooSmallError as error:
+            raise ReadError(str(error)) if self._source.options.should_follow else error from None
 
     def _add_header(self, name: str, error: UnknownHeaderError) -> None:
         source, schema, should_follow = self._source, self._source.schema, self._source.options.should_follow

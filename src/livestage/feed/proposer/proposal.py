@@ -1,19 +1,16 @@
 """Completes a schema from a sample. Each unset key gets the only reading that fits, or is refused."""
 
-from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
 import pyarrow as pa
 from msgspec import structs
 
-from livestage.feed.csv_reader import numbers
-from livestage.feed.csv_reader.conversion import create_decimal_error
 from livestage.feed.csv_reader.dates import COMPACT_DATE
-from livestage.feed.csv_reader.records import match_cells
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.names import COMMENT_NAME, TIME_NAME
+from livestage.feed.proposer.notations import propose_decimal
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES as MAX_SAMPLE_BYTES
-from livestage.feed.proposer.samples import LayoutSample, Sampler, select_probes
+from livestage.feed.proposer.samples import LayoutSample, Sampler
 from livestage.feed.proposer.samples import SampleFile as SampleFile
 from livestage.feed.proposer.summaries import propose_summary_rows, select_required_column
 from livestage.feed.proposer.time_formats import detect_time_ranges, propose_date_formats
@@ -21,7 +18,6 @@ from livestage.feed.schema import (
     Layout,
     Notation,
     Role,
-    SampleTooSmallError,
     Schema,
     SchemaError,
     format_setting,
@@ -93,7 +89,7 @@ def _propose_row_layout(sample: LayoutSample, schema: Schema) -> Schema:
         candidates += [name for name, role in roles.items() if role is Role.TEXT]
         layout = structs.replace(
             layout,
-            decimal=layout.decimal or propose_decimal(sample, number_names),
+            decimal=layout.decimal or propose_decimal(sample, number_names, schema),
             required_column=layout.required_column or select_required_column(sample, candidates),
         )
         summary_rows = propose_summary_rows(sample, layout.required_column)
@@ -106,8 +102,8 @@ def _propose_row_layout(sample: LayoutSample, schema: Schema) -> Schema:
 
 
 def _propose_row_times(sample: LayoutSample, schema: Schema, names: Sequence[str]) -> Layout:
-    layout, columns = sample.layout, [cells for name in names for cells in sample.list_columns(name)]
-    located_names = []
+    layout, located_names = sample.layout, []
+    columns = [cells for name in names for cells in sample.list_columns(name, schema.date_orders)]
 
     def locate_cell(cell: str) -> str:
         located_names.append(next(name for name in names if sample.get_cells(name).index(cell).as_py() >= 0))
@@ -115,7 +111,7 @@ def _propose_row_times(sample: LayoutSample, schema: Schema, names: Sequence[str
 
     try:
         if (has_ranges := layout.has_time_ranges) is None:
-            has_ranges = detect_time_ranges(pa.concat_arrays(columns), locate_cell)
+            has_ranges = detect_time_ranges(pa.concat_arrays(map(sample.get_cells, names)), locate_cell)
         formats = propose_date_formats(columns, schema.date_order, locate_cell)
     except SchemaError as error:
         # A version such as 2.1.11 has the form of a date.
@@ -134,28 +130,3 @@ def _infer_row_role(sample: LayoutSample, name: str) -> Role:
         return Role.NUMBER if kinds.keys() == {"number"} else Role.TEXT
     cell_count = kinds.total() - kinds["label"] * bool(kinds["number"])
     return Role.NUMBER if 2 * kinds["number"] >= cell_count else Role.TEXT
-
-
-def propose_decimal(sample: LayoutSample, names: Sequence[str]) -> str | None:
-    """Return the mark that most deciding cells have, or `None` if there are none or the files differ."""
-    delimiter, votes = sample.layout.delimiter, [Counter[str]() for _ in sample.tables]
-    ambiguous: list[tuple[Counter[str], str, str]] = []
-    for name in names:
-        for counts, cells in zip(votes, sample.list_columns(name), strict=True):
-            if delimiter == ",":
-                is_float = match_cells(cells, r"^-?\d+\.\d+$")
-                counts["."] += int(is_float.sum())
-                cells = cells.filter(~is_float)
-            for cell in select_probes(cells.filter(match_cells(cells, "[.,]"))):
-                quantity = numbers.split_quantity(cell)
-                readings = numbers.list_readings(quantity[0], None, delimiter) if quantity else {}
-                if len(readings) == 1:
-                    counts.update(readings.keys())
-                elif len(set(readings.values())) > 1:
-                    ambiguous.append((counts, name, cell))
-    marks = {counts.most_common(1)[0][0] for counts in votes if counts.total()}
-    # A file without evidence shares the mark of the others, but they do not show its thousands separator.
-    for counts, name, cell in ambiguous:
-        if not counts.total() and marks.isdisjoint(cell):
-            raise create_decimal_error(sample.locate_cell(name, cell), SampleTooSmallError)
-    return marks.pop() if len(marks) == 1 else None

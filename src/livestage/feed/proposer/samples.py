@@ -88,10 +88,13 @@ class LayoutSample:
             self._cells[name] = pc.if_else(is_empty, "", cells)
         return self._cells[name]
 
-    def list_columns(self, name: str) -> list[pa.Array]:
-        """Return `get_cells` for each table."""
+    def list_columns(self, name: str, omitted_prefixes: Iterable[str] = ()) -> list[pa.Array]:
+        """Return `get_cells` for each table. It is empty if the file's name has one of the prefixes."""
         offsets = itertools.accumulate((len(item.table.records) for item in self.tables), initial=0)
-        return [self.get_cells(name)[start:stop] for start, stop in itertools.pairwise(offsets)]
+        return [
+            self.get_cells(name)[start : start if item.file.name.startswith((*omitted_prefixes,)) else stop]
+            for item, (start, stop) in zip(self.tables, itertools.pairwise(offsets), strict=True)
+        ]
 
     def list_probes(self, name: str) -> list[str]:
         """Return distinct cells from all over the column, in their order, without labels of summaries."""

@@ -3,10 +3,10 @@
 import itertools
 import re
 from collections.abc import Callable, Sequence
+from datetime import datetime
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from msgspec import structs
 
 from livestage.feed.csv_reader import dates, times
@@ -53,24 +53,25 @@ def propose_date_formats(
         return (order,)
     distinct = pa.concat_arrays(columns).unique()
     _check_day_first(distinct.filter(match_cells(distinct, r"^\d\d[-. ]+[A-Za-z]")).to_pylist(), locate)
+    cells, readings = list_date_readings(distinct)
+    if differing := [cell for cell, *days in zip(cells, *readings.values(), strict=True) if len({*days}) > 1]:
+        cause = locate(differing[-1]) + "is a date whose order of day and month is ambiguous"
+        raise times.create_order_error(cause, list(readings), SampleTooSmallError)
+    return (*readings,) if len(readings) == 1 else ("date",)
+
+
+def list_date_readings(distinct: pa.Array) -> tuple[list[str], dict[str, list[datetime | None]]]:
+    """Return a cell for each day such as 01/02/24, and the days in each order that fits the most of them."""
     cells = distinct.filter(match_cells(distinct, r"^(\d\d?[-/.] ?){2}\d")).to_pylist()
     days = {re.split(r"(?<=\d\d)\.?[T,]|(?<=\d\d) |(?<=\d{4})\.", cell)[0]: cell for cell in reversed(cells)}
-    readings: dict[str, list[object]] = {
-        item: [dates.parse_date(day, item) for day in days] for item in dates.DATE_ORDERS
+    readings = {
+        order: [parsed and parsed[0] for parsed in (dates.parse_date(day, order) for day in days)]
+        for order in dates.DATE_ORDERS
     }
-    counts = {item: sum(map(bool, parsed)) for item, parsed in readings.items()}
-    orders = [item for item, count in counts.items() if count == max(counts.values())]
-    if differing := [day for i, day in enumerate(days) if len({readings[item][i] for item in orders}) > 1]:
-        cause = locate(days[differing[-1]]) + "is a date whose order of day and month is ambiguous"
-        raise times.create_order_error(cause, orders, SampleTooSmallError)
-    # Read in the order of another file, the days 1 to 12 of a month are one day in each month.
-    for column in columns if len(orders) == 1 else ():
-        texts = pc.replace_substring_regex(column, r"(\d)[ T,].*", r"\1").unique().to_pylist()
-        parts = [time[0] for day in texts if day in days and (time := dates.parse_date(day, orders[0]))]
-        if len(parts) > 1 and len({(item.year, item.day) for item in parts}) == 1 and parts[0].day <= 12:
-            cause = locate(select_probes(column)[0]) + "may have another order than the other files' dates"
-            raise SampleTooSmallError(f"{cause}. If so, convert it", format_setting("date_order", orders[0]))
-    return (orders[0] if len(orders) == 1 else "date",)
+    min_count = min(items.count(None) for items in readings.values())
+    return list(days.values()), {
+        key: items for key, items in readings.items() if items.count(None) == min_count
+    }
 
 
 def detect_time_ranges(cells: pa.Array, locate: Locator) -> bool | None:
