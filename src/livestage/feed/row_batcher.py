@@ -9,9 +9,9 @@ from typing import TYPE_CHECKING, Any, Self
 import numpy as np
 
 from livestage.feed.batcher import Batcher
+from livestage.feed.column_names import normalize_name
 from livestage.feed.notices import Notices
 from livestage.feed.rows import Rows
-from livestage.feed.schema import normalize_name
 from livestage.feed.source import Source, iterate_all_rows
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError

@@ -6,14 +6,12 @@ This module does not import pyarrow.
 import codecs
 import enum
 import re
-from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct, structs
 
-from livestage.feed.column_names import normalize_name as normalize_name
 from livestage.feed.column_names import normalize_titles
 from livestage.feed.csv_reader.zones import find_zone
 from livestage.protocol.errors import InvalidInputError
@@ -125,7 +123,7 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
     date_order: DateOrder | None = None
     """Restricts the `time_formats` that are proposed."""
     date_orders: dict[str, DateOrder] = {}
-    decimals: dict[str, Literal[".", ","]] = {}
+    decimal_marks: dict[str, Literal[".", ","]] = {}
     """Both override a layout's notation for the files whose name starts with the key."""
     ambiguous_zone: str | None = None
     """The zone that an abbreviation such as BST stands for."""
@@ -175,21 +173,18 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
         return structs.replace(layout, delimiter=layout.delimiter or ",")
 
     def resolve_file_layout(self, layout: Layout, name: str) -> Layout:
-        """Return the resolved `layout` with the keys that are set for the file `name`."""
-        if (order := get_file_key(self.date_orders, name)) and layout.time_formats:
-            formats = (order if item in DATE_FORMATS else item for item in layout.time_formats)
-            layout = structs.replace(layout, time_formats=tuple(formats))
-        return structs.replace(layout, decimal=get_file_key(self.decimals, name) or layout.decimal)
+        """Return the resolved `layout` with the keys for the longest prefix of the file's `name`."""
+        order, mark = (
+            values.get(max(filter(name.startswith, values), key=len, default=""))
+            for values in (self.date_orders, self.decimal_marks)
+        )
+        formats = tuple(order if order and f in DATE_FORMATS else f for f in layout.time_formats or ())
+        return structs.replace(layout, time_formats=formats or None, decimal=mark or layout.decimal)
 
     def has_dates(self) -> bool:
         """Whether the times of the series are Unix times, directly or by a time table, and no index."""
         formats = [self.resolve_layout(layout).time_formats for layout in self.layouts]
         return any(item not in (None, (INDEX_FORMAT,)) for item in formats)
-
-
-def get_file_key(values: Mapping[str, str], name: str) -> str | None:
-    """Return the value for the longest prefix of the file's `name`."""
-    return values.get(max(filter(name.startswith, values), key=len, default=""))
 
 
 def format_setting(key: str, value: object) -> str:

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-import xxhash
+from xxhash import xxh3_64_intdigest
 
 from livestage.feed.batcher import Batcher, SeriesBatcher
 from livestage.feed.cursors import StepsCursor, decode_cursor
@@ -46,19 +46,16 @@ def feed_steps(
     """Submit batches until the producer has `step_count`. Without a cursor, the last one ended at `stop`."""
     progress, size = submitter.progress, batches.rows_per_batch
     if submitter.resumed_cursor is not None:
-        last, sequence = (
-            decode_cursor(submitter.resumed_cursor, StepsCursor, progress.producer),
-            progress.last_sequence,
-        )
-        stop = last.stop
+        last = decode_cursor(submitter.resumed_cursor, StepsCursor, progress.producer)
+        sequence, stop = progress.last_sequence, last.stop
         if last.model == get_model() and (
             stop > batches.row_count
-            or _compute_digest(batches.build_batch(sequence, last.start, stop)) != last.digest
+            or xxh3_64_intdigest(batches.build_batch(sequence, last.start, stop)) != last.digest
         ):
             raise create_mismatch_error(submitter, sequence)
 
     def create_cursor(batch: bytes) -> StepsCursor:
-        return StepsCursor(start, stop, get_model(), _compute_digest(batch))
+        return StepsCursor(start, stop, get_model(), xxh3_64_intdigest(batch))
 
     while progress.last_sequence < step_count:
         start = batches.get_next_start(stop, size)
@@ -70,7 +67,3 @@ def feed_steps(
 def create_mismatch_error(submitter: Submitter, sequence: int) -> SourceChangedError:
     producer = submitter.progress.producer
     return SourceChangedError(f"batch {sequence} is not the one that producer {producer!r} submitted earlier")
-
-
-def _compute_digest(batch: bytes) -> int:
-    return xxhash.xxh3_64_intdigest(batch)

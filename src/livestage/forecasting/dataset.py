@@ -10,9 +10,10 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from livestage.feed.column_names import normalize_name
 from livestage.feed.notices import Notices
 from livestage.feed.rows import Rows
-from livestage.feed.schema import VALUE_ROLES, Role, Schema, normalize_name
+from livestage.feed.schema import VALUE_ROLES, Role, Schema
 from livestage.feed.source import Source, iterate_all_rows
 from livestage.forecasting import collisions
 from livestage.forecasting.id_checks import IdMonitor

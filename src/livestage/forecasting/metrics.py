@@ -9,8 +9,9 @@ from collections.abc import Callable
 
 import numpy as np
 
+from livestage.feed.column_names import normalize_name
 from livestage.feed.notices import Notices
-from livestage.feed.schema import VALUE_ROLES, Role, Schema, SchemaError, format_setting, normalize_name
+from livestage.feed.schema import VALUE_ROLES, Role, Schema, SchemaError, format_setting
 from livestage.forecasting import counters, trends
 from livestage.forecasting.series import COUNTER_ROLES, MIN_CONFLICT_COUNT
 from livestage.forecasting.series_keys import SeriesIndex, SeriesKey

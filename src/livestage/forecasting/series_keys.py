@@ -8,10 +8,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from livestage.feed.column_names import normalize_name
 from livestage.feed.csv_reader.units import are_units_compatible
 from livestage.feed.files.names import get_stem
 from livestage.feed.rows import Rows
-from livestage.feed.schema import VALUE_ROLES, Role, Schema, SchemaError, format_setting, normalize_name
+from livestage.feed.schema import VALUE_ROLES, Role, Schema, SchemaError, format_setting
 from livestage.forecasting.collisions import compute_file_label
 from livestage.forecasting.series import FloatArray, IndexArray
 from livestage.forecasting.series_store import Observations, create_points

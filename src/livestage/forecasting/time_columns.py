@@ -63,7 +63,7 @@ def propose_times(sample: LayoutSample, schema: Schema) -> Layout:
     locate, others = partial(sample.locate_cell, name), [item for item in others if item != name]
     layout = structs.replace(layout, time_column=name)
     if layout.time_formats is None:
-        columns = sample.list_columns(name, schema.date_orders)
+        columns = sample.list_columns(name, tuple(schema.date_orders))
         formats = propose_time_formats(name, columns, layout, schema.date_order, locate)
         layout = structs.replace(layout, time_formats=formats)
     if set(layout.time_formats or ()) <= set(DATE_FORMATS):

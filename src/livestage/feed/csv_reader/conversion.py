@@ -13,7 +13,6 @@ from livestage.feed.csv_reader.dates import is_date
 from livestage.feed.csv_reader.records import Mask, Records, has_stray_quote, match_cells
 from livestage.feed.csv_reader.units import describe_header_unit
 from livestage.feed.csv_reader.zones import find_title_zone
-from livestage.feed.notices import Notices
 from livestage.feed.rows import RejectedRow, Rows
 from livestage.feed.schema import INDEX_FORMAT, Layout, Role, Schema, SchemaError, format_setting
 
@@ -41,7 +40,8 @@ class TableConverter:
         self._is_omitted = np.zeros(len(records), bool)
         self._has_data = np.zeros(len(records), bool)
         """The record has a valid number or time."""
-        self._notices: list[tuple[Mask, Callable[[int], tuple[str, object]]]] = []
+        self.notices: list[tuple[str, object]] = []
+        """The message and the subject of each."""
         self._columns: dict[str, pa.Array] = {}
         self._units: dict[str, np.ndarray] = {}
         self._check_widths()
@@ -72,12 +72,6 @@ class TableConverter:
             )
             for index in np.flatnonzero(self._is_invalid).tolist()
         ]
-
-    def report_notices(self, notices: Notices) -> None:
-        for mask, describe in self._notices:
-            if mask.any():
-                message, subject = describe(int(mask.argmax()))
-                notices.report_once(f"{self._source_name}: {message}", subject)
 
     def create_rows(self) -> Rows:
         """Return the valid rows."""
@@ -157,7 +151,7 @@ class TableConverter:
         self._is_omitted |= is_placeholder
         self._has_data |= np.isfinite(values)
         message = "rows with a placeholder time, such as {!r}, are not used"
-        self._notices.append((is_placeholder, lambda index: (message.format(dates[index].as_py()), message)))
+        self.notices += [(message.format(c), message) for c in dates.filter(is_placeholder)[:1].tolist()]
         self._add_cell_problem(
             np.isnan(values), name, cells, partial(times.explain_invalid_time, notation=notation)
         )
@@ -193,8 +187,8 @@ class TableConverter:
                 self._units[name] = np.where(np.abs(values) > 0, names, np.array(None))
             if is_invalid.any():
                 is_word = is_invalid & (match_cells(cells, r"^\P{Nd}*$") | bool(layout.has_text_values))
-                message = f"column {name!r} has text such as {{!r}}, and only its numbers are used"
-                self._notices.append((is_word, lambda i: (message.format(cells[i].as_py()[:80]), message)))
+                message = f"column {name!r} has text such as {{!r:.80}}, and only its numbers are used"
+                self.notices += [(message.format(c), message) for c in cells.filter(is_word)[:1].tolist()]
                 is_invalid = is_invalid & ~is_word
         self._has_data |= np.isfinite(values) & (self._times is None)
         self._columns[name] = pa.array(values)
@@ -273,7 +267,7 @@ class TableConverter:
         is_ambiguous[mask] = is_label & (summary_rows is None)
         self._is_omitted |= is_summary
         for label in pc.unique(labels.filter(is_summary[mask])).to_pylist():
-            self._notices.append((is_summary, partial(_describe_summary, label)))
+            self.notices.append((f"the summary row {label!r} is skipped", label))
         settings = (format_setting("summary_rows", value) for value in ("skip", "keep"))
         self._add_line_problem(is_ambiguous, "is either a summary or a category", *settings)
 
@@ -285,7 +279,3 @@ def is_data(cell: str) -> bool:
 def create_decimal_error(location: str = "", error_type: type[SchemaError] = SchemaError) -> SchemaError:
     cause = "may have a decimal mark or a thousands separator, so pass --decimal-mark point or comma"
     return error_type(location + cause, *(format_setting("decimal", mark) for mark in numbers.DECIMAL_MARKS))
-
-
-def _describe_summary(label: str, index: int) -> tuple[str, object]:
-    return f"the summary row {label!r} is skipped", label

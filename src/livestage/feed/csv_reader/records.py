@@ -5,7 +5,7 @@ import csv
 import io
 import re
 from dataclasses import dataclass, replace
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -62,12 +62,6 @@ class Records:
         return str(self.texts[int(index)].as_py())
 
 
-class SplitText(NamedTuple):
-    records: Records
-    rest: str
-    """An unterminated line, or the lines from an open quote on."""
-
-
 class TextDecoder:
     """Translates all line terminators. A carriage return ends its line without waiting for the next byte."""
 
@@ -99,23 +93,23 @@ def match_cells(cells: pa.Array, pattern: str) -> Mask:
     return to_numpy(pc.match_substring_regex(cells, pattern))
 
 
-def split_records(source_name: str, text: str, delimiter: str, first_line_number: int = 1) -> SplitText:
+def split_records(source_name: str, text: str, delimiter: str, first_line: int = 1) -> tuple[Records, str]:
+    """Also return the rest: an unterminated line, or the lines from an open quote on."""
     end = text.rfind("\n") + 1
     # A writer without O_APPEND leaves NUL bytes in a truncated file. Concatenated files have inner marks.
     lines = pc.utf8_ltrim(pc.split_pattern(pa.array([text[:end]]), "\n").flatten()[:-1], "\0\ufeff")
     if '"' in text:
-        rows, line_indices = _split_quoted_lines(source_name, lines.to_pylist(), delimiter, first_line_number)
+        rows, line_indices = _split_quoted_lines(source_name, lines.to_pylist(), delimiter, first_line)
         texts = pc.binary_join(pa.ListArray.from_arrays(line_indices, lines), "\n")
     else:
         rows, line_indices, texts = pc.split_pattern(lines, delimiter), np.arange(len(lines) + 1), lines
     rest = "\n".join([*lines[line_indices[-1] :].to_pylist(), text[end:]])
     is_long = np.append(to_numpy(pc.utf8_length(texts)), len(rest)) > MAX_RECORD_CHARACTERS
     if is_long.any():
-        raise _create_length_error(source_name, first_line_number + line_indices[is_long.argmax()])
+        raise _create_length_error(source_name, first_line + line_indices[is_long.argmax()])
     offsets = to_numpy(rows.offsets).astype(np.int64)
     cells = pa.concat_arrays([pc.utf8_trim_whitespace(rows.flatten()), pa.array([""])])
-    line_numbers = first_line_number + line_indices[:-1]
-    return SplitText(Records(line_numbers, texts, np.diff(offsets), offsets[:-1], cells), rest)
+    return Records(first_line + line_indices[:-1], texts, np.diff(offsets), offsets[:-1], cells), rest
 
 
 def has_stray_quote(text: str, delimiter: str) -> bool:
@@ -129,7 +123,7 @@ def has_stray_quote(text: str, delimiter: str) -> bool:
 
 
 def _split_quoted_lines(
-    source_name: str, lines: list[str], delimiter: str, first_line_number: int
+    source_name: str, lines: list[str], delimiter: str, first_line: int
 ) -> tuple[pa.ListArray, NDArray[np.int64]]:
     """Return the cells of each record, and its first line's index, followed by the count of used lines.
 
@@ -147,7 +141,7 @@ def _split_quoted_lines(
                 rows.append(line.split(delimiter) if is_plain else cells or [""])
                 line_indices.append(reader.line_num)
     except csv.Error as error:
-        raise _create_length_error(source_name, first_line_number + line_indices[-1]) from error
+        raise _create_length_error(source_name, first_line + line_indices[-1]) from error
     return pa.array(rows, pa.list_(pa.string())), np.array(line_indices, np.int64)
 
 

@@ -4,9 +4,10 @@ import itertools
 import math
 import time
 from collections.abc import Iterator, Mapping
+from functools import partial
 from pathlib import Path
 
-from livestage.feed.files.access import FileChangedError, ListedFile, list_files
+from livestage.feed.files.access import FileChangedError, list_files
 from livestage.feed.files.csv_input import CsvInput, ReadOptions
 from livestage.feed.files.identity import CopyInDoubtError, Declarations, FileIndex
 from livestage.feed.files.scan import Scan, ScanHistory, list_samples
@@ -29,7 +30,7 @@ class FileSource(CsvInput):
         self, path: Path, schema: Schema, notices: Notices, options: ReadOptions, index: FileIndex
     ) -> None:
         super().__init__(str(path), schema, notices, options)
-        self.path = path
+        self.path, self._list_files = path, partial(list_files, path, notices)
         self._history = ScanHistory(index, options.declarations)
         self._doubt_times: dict[str, float] = {}
 
@@ -63,9 +64,6 @@ class FileSource(CsvInput):
                 return
             elif scan_count == MAX_SCAN_COUNT or not self._has_raced(scan):
                 raise next(iter(scan.errors.values()))
-
-    def _list_files(self) -> dict[str, ListedFile]:
-        return list_files(self.path, self.notices)
 
     def _has_raced(self, scan: Scan) -> bool:
         is_changed = any(isinstance(error, FileChangedError) for error in scan.errors.values())

@@ -71,7 +71,7 @@ def find_header(source_name: str, text: str, schema: Schema) -> FoundHeader | No
     skipped_count = (schema.header_line or 1) - 1
     head, results = "".join(f"{line}\n" for line in lines[skipped_count:]), []
     for delimiter in schema.delimiter or DELIMITERS:
-        records = split_records(source_name, head, delimiter, skipped_count + 1).records
+        records, _ = split_records(source_name, head, delimiter, skipped_count + 1)
         is_used = ~headers.mark_fillers(records, delimiter, schema.skip_lines)
         parsed = _classify_records(records[is_used | (records.line_numbers == schema.header_line)], schema)
         plain = [i for i in parsed if i.number == schema.header_line or not re.match(headers.COMMENT, i.text)]

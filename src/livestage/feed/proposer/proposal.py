@@ -103,7 +103,7 @@ def _propose_row_layout(sample: LayoutSample, schema: Schema) -> Schema:
 
 def _propose_row_times(sample: LayoutSample, schema: Schema, names: Sequence[str]) -> Layout:
     layout, located_names = sample.layout, []
-    columns = [cells for name in names for cells in sample.list_columns(name, schema.date_orders)]
+    columns = [cells for name in names for cells in sample.list_columns(name, tuple(schema.date_orders))]
 
     def locate_cell(cell: str) -> str:
         located_names.append(next(name for name in names if sample.get_cells(name).index(cell).as_py() >= 0))

@@ -64,14 +64,9 @@ def list_date_readings(distinct: pa.Array) -> tuple[list[str], dict[str, list[da
     """Return a cell for each day such as 01/02/24, and the days in each order that fits the most of them."""
     cells = distinct.filter(match_cells(distinct, r"^(\d\d?[-/.] ?){2}\d")).to_pylist()
     days = {re.split(r"(?<=\d\d)\.?[T,]|(?<=\d\d) |(?<=\d{4})\.", cell)[0]: cell for cell in reversed(cells)}
-    readings = {
-        order: [parsed and parsed[0] for parsed in (dates.parse_date(day, order) for day in days)]
-        for order in dates.DATE_ORDERS
-    }
+    readings = {o: [(dates.parse_date(day, o) or [None])[0] for day in days] for o in dates.DATE_ORDERS}
     min_count = min(items.count(None) for items in readings.values())
-    return list(days.values()), {
-        key: items for key, items in readings.items() if items.count(None) == min_count
-    }
+    return [*days.values()], {key: items for key, items in readings.items() if items.count(None) == min_count}
 
 
 def detect_time_ranges(cells: pa.Array, locate: Locator) -> bool | None:
