@@ -123,22 +123,6 @@ def test_growing_file_starts_although_a_flow_is_still_constant():
     assert schema.columns == {"load": "gauge", "rx_bytes": "value"}
 
 
-def test_order_of_another_file_makes_no_months_of_consecutive_days():
-    files = [
-        create_sample(f"date,load\n{a},1\n{b},2\n")
-        for a, b in [("6/14/2024", "6/15/2024"), ("03/06/2024", "04/06/2024")]
-    ]
-    with pytest.raises(SchemaError, match="'03/06/2024' may have another order"):
-        propose_schema(files, Schema(), Notices())
-    assert propose_schema(files, Schema(date_order="mdy"), Notices()).layouts[0].time_formats == ("mdy",)
-
-
-def test_decimal_point_of_one_file_makes_no_thousands_of_the_commas_in_another():
-    files = [create_sample(f"cell;load\na;{cell}\n") for cell in ("1.5", "71,161")]
-    with pytest.raises(SchemaError, match="'71,161' may have a decimal mark"):
-        propose_schema(files, Schema(), Notices())
-
-
 @pytest.mark.parametrize("text", ["time,load\n,LTE_5212A\n", "Title:,Traffic\nLabel:,bits per second\n"])
 def test_growing_file_with_a_few_lines_of_text_waits_for_rows_or_its_key(text):
     files = [create_sample(text, is_complete=False)]

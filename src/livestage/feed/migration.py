@@ -27,12 +27,13 @@ from msgspec import structs
 from livestage.feed.batcher import Batcher, SeriesBatcher, SeriesCursor
 from livestage.feed.csv_reader.times import NUMERIC_FORMATS
 from livestage.feed.cursors import Cursor, PositionTable, WindowsCursor, encode_cursor
-from livestage.feed.files.access import ListedFile, list_files, open_file
+from livestage.feed.files.access import ListedFile, list_files, open_file, read_start
 from livestage.feed.files.file_source import FileSource
 from livestage.feed.files.identity import create_partition, get_key
 from livestage.feed.files.names import Rotations, get_stem, get_unrotated_base
 from livestage.feed.files.pipe_source import PipeSource
 from livestage.feed.files.scanner import FileScanner
+from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES
 from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.rows import Rows
 from livestage.feed.schema import INDEX_FORMAT, Role, SchemaError
@@ -421,6 +422,7 @@ class Migration:
         return columns
 
     def _continue_file(self, logged: LoggedFile, file: ListedFile) -> None:
+        self._source.check_notation(file.name, read_start(file, MAX_SAMPLE_BYTES))
         count, partition = logged.submitted_count + self._count_recovered_rows(logged.anchor, file), ""
         for chunk in ChunkQueue(self._read_file(file)).take_rows(max(0, count)):
             if not partition and logged.position:

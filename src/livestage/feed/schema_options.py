@@ -34,9 +34,7 @@ def create_stated_schema(
     """Return the keys that the command line's options set."""
 
     def normalize_names(names: Sequence[str], *reserved: str) -> tuple[str, ...] | None:
-        return (
-            tuple(normalize_percent_name(name) for name in names if name not in reserved) if names else None
-        )
+        return tuple(normalize_percent_name(n) for n in names if n not in reserved) if names else None
 
     return Schema(
         encoding="utf-8" if encoding == "utf-8-sig" else encoding,
@@ -103,11 +101,8 @@ def resolve_names(schema: Schema, names: Collection[str], should_check: bool = T
     for key in ("time_column", "zone_column", "required_column"):
         values[key] = getattr(schema, key) and resolve_name(key, getattr(schema, key))
     values["columns"] = {resolve_name("columns", name): role for name, role in schema.columns.items()}
-    if (
-        schema.file_id
-        and schema.id_columns is not None
-        and FILE_COLUMN in set(names) - set(schema.id_columns)
-    ):
+    is_file_stated = schema.file_id and schema.id_columns is not None
+    if is_file_stated and FILE_COLUMN in set(names) - set(schema.id_columns or ()):
         values["id_columns"] = (*values.get("id_columns", ()), FILE_COLUMN)
     return structs.replace(schema, **values)
 

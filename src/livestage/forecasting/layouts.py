@@ -11,7 +11,7 @@ from livestage.feed.column_names import is_influx_header
 from livestage.feed.csv_reader import numbers
 from livestage.feed.csv_reader.conversion import TableConverter
 from livestage.feed.proposer.names import TIME_NAME
-from livestage.feed.proposer.notations import propose_decimal
+from livestage.feed.proposer.notations import check_notation, propose_decimal
 from livestage.feed.proposer.proposal import store_layout
 from livestage.feed.proposer.samples import LayoutSample
 from livestage.feed.proposer.summaries import select_required_column
@@ -96,6 +96,7 @@ def _convert_sample(sample: LayoutSample, schema: Schema) -> Iterator[SampleRows
     value_names = [name for name in names if _has_values(sample, name, schema, schema.columns)]
     text_schema = structs.replace(schema, columns=schema.columns | dict.fromkeys(names, Role.ID))
     for item in sample.tables:
+        check_notation(LayoutSample(layout, schema.missing, [item]), text_schema)
         converter = TableConverter(item.file.name, text_schema, layout, item.table.titles, item.table.records)
         rows = converter.create_rows()
         if 2 * len(rows) < len(item.table.records) and schema.on_invalid == "stop":

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import cached_property, partial
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -20,12 +20,6 @@ TEXT_ROLES = (Role.TEXT, Role.ID, Role.ATTRIBUTE)
 SKIP_INVALID = format_setting("on_invalid", "skip")
 
 
-class _Problem(NamedTuple):
-    mask: Mask
-    explain: Callable[[int], SchemaError]
-    """Takes the index of a marked record. The cause follows the record's line number."""
-
-
 class TableConverter:
     """Converts `records`, which have no fillers and no header."""
 
@@ -36,7 +30,8 @@ class TableConverter:
         self._source_name, self._schema, self._records = source_name, schema, records
         self._layout = schema.resolve_file_layout(layout, source_name)
         self._titles = dict(zip(layout.names, titles, strict=True))
-        self._problems: list[_Problem] = []
+        self._problems: list[tuple[Mask, Callable[[int], SchemaError]]] = []
+        """Invalid records, and the error for an index. Its cause follows the record's line number."""
         self._is_omitted = np.zeros(len(records), bool)
         self._has_data = np.zeros(len(records), bool)
         """The record has a valid number or time."""
@@ -88,7 +83,7 @@ class TableConverter:
 
     @cached_property
     def _is_invalid(self) -> Mask:
-        return np.asarray(np.any([problem.mask for problem in self._problems], axis=0) & ~self._is_omitted)
+        return np.asarray(np.any([mask for mask, _ in self._problems], axis=0) & ~self._is_omitted)
 
     @cached_property
     def _roles(self) -> dict[str, Role]:
@@ -104,7 +99,7 @@ class TableConverter:
         return self._records.get_column(self._layout.names.index(name))
 
     def _explain_record(self, index: int) -> SchemaError:
-        return next(problem for problem in self._problems if problem.mask[index]).explain(index)
+        return next(explain(index) for mask, explain in self._problems if mask[index])
 
     def _add_cell_problem(
         self, mask: Mask, name: str, cells: pa.Array, explain: Callable[[str], SchemaError], *settings: str
@@ -114,7 +109,7 @@ class TableConverter:
             text = cell.replace("\0", " ")[:80]
             return SchemaError(f", column {name!r}: {text!r} {error.cause}", *error.settings, *settings)
 
-        self._problems.append(_Problem(mask, explain_record))
+        self._problems.append((mask, explain_record))
 
     def _add_line_problem(self, mask: Mask, cause: str, *settings: str) -> None:
         """The settings include the one that skips the line."""
@@ -125,7 +120,7 @@ class TableConverter:
             details = cause.format(width=self._records.widths[index])
             return SchemaError(f": {text[:80]!r} {details}", *settings, *[skip] * (len(text) < 200))
 
-        self._problems.append(_Problem(mask, explain_record))
+        self._problems.append((mask, explain_record))
 
     def _check_widths(self) -> None:
         """A row may lack the last columns if they have no title, and may have further empty cells."""
@@ -152,9 +147,8 @@ class TableConverter:
         self._has_data |= np.isfinite(values)
         message = "rows with a placeholder time, such as {!r}, are not used"
         self.notices += [(message.format(c), message) for c in dates.filter(is_placeholder)[:1].tolist()]
-        self._add_cell_problem(
-            np.isnan(values), name, cells, partial(times.explain_invalid_time, notation=notation)
-        )
+        explain = partial(times.explain_invalid_time, notation=notation)
+        self._add_cell_problem(np.isnan(values), name, cells, explain)
         return values
 
     def _convert_column(self, name: str, role: Role) -> None:
@@ -173,10 +167,8 @@ class TableConverter:
             self._convert_numbers(name, cells, is_series=role is not Role.NUMBER)
 
     def _convert_numbers(self, name: str, cells: pa.Array, is_series: bool) -> None:
-        layout = self._layout
-        values, is_invalid, units = numbers.parse_numbers(
-            cells, layout.decimal, layout.delimiter, self._schema.missing
-        )
+        layout, missing = self._layout, self._schema.missing
+        values, is_invalid, units = numbers.parse_numbers(cells, layout.decimal, layout.delimiter, missing)
         if not is_series and units is not None:
             is_invalid = is_invalid | ((units != "") & (values != 0))
         elif is_series:
@@ -202,11 +194,8 @@ class TableConverter:
         other_role = format_setting(f"columns.{name}", Role.IGNORE if is_series else Role.TEXT)
         if quantity and not readings:
             return SchemaError(f"does not have the decimal mark {decimal!r} of the other numbers", other_role)
-        return SchemaError(
-            "is not a finite number; correct it, or leave the cell empty",
-            format_setting("missing", [*self._schema.missing, cell[:200]]),
-            other_role,
-        )
+        missing = format_setting("missing", [*self._schema.missing, cell[:200]])
+        return SchemaError("is not a finite number; correct it, or leave the cell empty", missing, other_role)
 
     def _check_quotes(self) -> None:
         """Refuse a record of several lines if a stray quote may have joined separate rows."""
@@ -231,7 +220,7 @@ class TableConverter:
         texts = self._records.texts
         if not (is_comment := match_cells(texts, headers.COMMENT)).any():
             return
-        may_be_row = is_comment & ~np.any([problem.mask for problem in self._problems], axis=0)
+        may_be_row = is_comment & ~np.any([mask for mask, _ in self._problems], axis=0)
         is_quoted = match_cells(texts, r'^\s*"')
         is_row = may_be_row & (self._records.count_filled_cells(len(self._titles) > 1) > 0)
         has_comments = self._schema.has_comments
@@ -276,6 +265,6 @@ def is_data(cell: str) -> bool:
     return numbers.is_number(cell) or is_date(cell)
 
 
-def create_decimal_error(location: str = "", error_type: type[SchemaError] = SchemaError) -> SchemaError:
+def create_decimal_error() -> SchemaError:
     cause = "may have a decimal mark or a thousands separator, so pass --decimal-mark point or comma"
-    return error_type(location + cause, *(format_setting("decimal", mark) for mark in numbers.DECIMAL_MARKS))
+    return SchemaError(cause, *(format_setting("decimal", mark) for mark in numbers.DECIMAL_MARKS))

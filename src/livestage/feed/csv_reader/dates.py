@@ -105,21 +105,15 @@ def split_date(cell: str, order: str) -> DateParts | None:
     if order == "ymd" and (match := SHORT_YEAR_DATE.fullmatch(cell)):
         cell = "".join(match.group(3, 2, 1, 4))
     if match := _UNORDERED_DATE.fullmatch(cell):
-        first, _, second, third, rest = match.groups()
-        year, month, day = {
-            "dmy": (third, second, first),
-            "mdy": (third, first, second),
-            "ymd": (first, second, third),
-        }[order]
+        numbers, rest = match.group(1, 3, 4), match[5]
+        year, month, day = (numbers[order.index(field)] for field in "ymd")
     elif match := next(filter(None, (item.fullmatch(cell) for item in _COMMON_DATES + _OTHER_DATES)), None):
         year, month, day, rest = match.group("year", "month", "day", "rest")
     else:
         return None
-    full_year = (
-        int(year) if len(year) == 4 else FIRST_TWO_DIGIT_YEAR + (int(year) - FIRST_TWO_DIGIT_YEAR) % 100
-    )
+    century = 0 if len(year) == 4 else 1900 if 1900 + int(year) >= FIRST_TWO_DIGIT_YEAR else 2000
     month_number = int(month) if month.isdigit() else _MONTH_NAMES.index(month.lower()) + 1
-    return DateParts(full_year, month_number, int(day), rest)
+    return DateParts(century + int(year), month_number, int(day), rest)
 
 
 def _convert_clock(clock: re.Match[str]) -> timedelta:

@@ -82,11 +82,8 @@ def list_readings(number: str, decimal: str | None, delimiter: str | None) -> di
     """Return `number` in Python's notation for each decimal mark that fits, or only for a set `decimal`."""
     # A program that groups digits with points does not delimit with commas.
     marks = (decimal,) if decimal else (".",) if delimiter == "," and "," not in number else DECIMAL_MARKS
-    return {
-        mark: number.translate(_NUMBER_TRANSLATIONS[mark])
-        for mark in marks
-        if _NUMBER_PATTERNS[mark].fullmatch(number)
-    }
+    fitting = (mark for mark in marks if _NUMBER_PATTERNS[mark].fullmatch(number))
+    return {mark: number.translate(_NUMBER_TRANSLATIONS[mark]) for mark in fitting}
 
 
 def parse_numbers(

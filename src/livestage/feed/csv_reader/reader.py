@@ -132,15 +132,15 @@ class CsvReader:
             if is_line_valid and normalize_titles(tuple(records.get_cells(candidate))) == layout.names:
                 index = candidate
                 break
-        has_header, default_titles = index < len(records), layout.header
+        has_header = index < len(records)
         if index and self._should_check_titles and not (layout.header_line and has_header):
             converter = TableConverter(
-                self._source_name, self._schema, layout, default_titles, records[:index]
+                self._source_name, self._schema, layout, layout.header, records[:index]
             )
             if (is_row := converter.mark_data_rows()).any():
                 is_header_absent = is_complete or self._max_header_line <= records.line_numbers[-1]
                 is_first = is_row[~match_cells(records.texts[:index], headers.COMMENT) | is_row][0]
-                return (0, default_titles) if is_first and is_header_absent else None
+                return (0, layout.header) if is_first and is_header_absent else None
         if not has_header:
             return None
         line_count = int(records.line_numbers[index]) + records.get_text(index).count("\n")

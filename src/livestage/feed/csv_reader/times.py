@@ -55,10 +55,8 @@ def join_time_cells(dates: pa.Array, clocks: Sequence[pa.Array], zones: pa.Array
 
 def parse_times(cells: pa.Array, notation: TimeNotation) -> FloatArray:
     """Return Unix times or indices. A cell is NaN if no format fits it, or if two give different times."""
-    encoded = cells.dictionary_encode()
-    readings = [
-        _parse_format(encoded.dictionary, item, notation) for item in notation.layout.time_formats or ()
-    ]
+    encoded, formats = cells.dictionary_encode(), notation.layout.time_formats or ()
+    readings = [_parse_format(encoded.dictionary, item, notation) for item in formats]
     earliest, latest = np.fmin.reduce(readings), np.fmax.reduce(readings)
     return np.asarray(np.where(earliest == latest, earliest, np.nan)[to_numpy(encoded.indices)])
 
@@ -81,16 +79,10 @@ def explain_invalid_time(cell: str, notation: TimeNotation) -> SchemaError:
             return error
     if is_missing(cell):
         return SchemaError("is empty")
-    others = [item for item in ("date", "unix", "spreadsheet") if item not in formats]
+    others = [f for f in ("date", "unix", "spreadsheet") if {f, INDEX_FORMAT}.isdisjoint(formats)]
     fitting = [item for item in others if np.isfinite(_parse_format(pa.array([cell]), item, notation)[0])]
-    return SchemaError(
-        f"is not a valid time of the time_formats {formats}",
-        *(
-            format_setting("time_formats", [*formats, item])
-            for item in fitting
-            if INDEX_FORMAT not in formats
-        ),
-    )
+    settings = (format_setting("time_formats", [*formats, item]) for item in fitting)
+    return SchemaError(f"is not a valid time of the time_formats {formats}", *settings)
 
 
 def _parse_format(cells: pa.Array, time_format: str, notation: TimeNotation) -> FloatArray:
@@ -217,9 +209,8 @@ def _convert_week_numbers(numbers: FloatArray) -> FloatArray:
     days = years.astype("datetime64[D]").astype(np.int64) + 3
     mondays = days - (days - 4) % 7 + 7 * (numbers % 100 - 1)
     thursdays = np.where(is_valid, mondays + 3, 0).astype("datetime64[D]")
-    return np.where(
-        is_valid & (thursdays.astype("datetime64[Y]") == years), mondays * SECONDS_PER_DAY, np.nan
-    )
+    is_valid &= thursdays.astype("datetime64[Y]") == years
+    return np.where(is_valid, mondays * SECONDS_PER_DAY, np.nan)
 
 
 NUMERIC_FORMATS: dict[str, Callable[[FloatArray], FloatArray]] = {

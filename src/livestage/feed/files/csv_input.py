@@ -1,5 +1,6 @@
 """What the file source and the pipe source share: the options, and a schema that grows with new headers."""
 
+import contextlib
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -7,9 +8,11 @@ from livestage.feed.csv_reader.reader import CsvReader
 from livestage.feed.files.access import ListedFile
 from livestage.feed.files.identity import Declarations
 from livestage.feed.notices import Notices
-from livestage.feed.proposer.proposal import SampleFile, SeriesProposer, propose_schema
+from livestage.feed.proposer.notations import check_notation
+from livestage.feed.proposer.proposal import SeriesProposer, propose_schema
+from livestage.feed.proposer.samples import LayoutSample, SampleFile, SampleTable
 from livestage.feed.rows import RejectedRow
-from livestage.feed.schema import SampleTooSmallError, Schema
+from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError
 
 
 class ReadOptions(NamedTuple):
@@ -48,6 +51,13 @@ class CsvInput:
             return False
         self.is_schema_proposed = True
         return True
+
+    def check_notation(self, name: str, data: bytes, header: tuple[str, ...] | None = None) -> None:
+        file, tables = SampleFile(name, lambda size: data[:size]), []
+        with contextlib.suppress(SchemaError):  # Reading the rows reports it.
+            tables = list(self.create_reader(name, True, header).split_tables(data, is_end=False))
+        for item in (SampleTable(file, table, "") for table in tables):
+            check_notation(LayoutSample(item.table.layout, self.schema.missing, [item]), self.schema)
 
     def create_reader(
         self, name: str, is_quiet: bool = False, default_header: tuple[str, ...] | None = None

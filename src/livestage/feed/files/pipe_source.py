@@ -12,7 +12,7 @@ from livestage.feed.files.identity import create_partition, get_key
 from livestage.feed.files.names import get_stem
 from livestage.feed.files.scanner import MAX_BLOCK_BYTES, RowScanner, skip_rows
 from livestage.feed.notices import Notices
-from livestage.feed.proposer.proposal import MAX_SAMPLE_BYTES, SampleFile
+from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, SampleFile
 from livestage.feed.schema import Schema, UnknownHeaderError
 from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
 
@@ -89,6 +89,7 @@ class PipeSource(CsvInput):
     def _scan_sample(self) -> tuple[RowScanner, list[Chunk]]:
         """The pipe may have a header that a stored schema lacks."""
         while True:
+            self.check_notation(self.name, bytes(self._sample))
             scanner = RowScanner(self.create_reader(self.name), get_stem(self.name))
             try:
                 is_end = self._has_ended and not self.options.should_follow

@@ -16,8 +16,7 @@ from livestage.feed.files.csv_input import CsvInput
 from livestage.feed.files.identity import Decision, Declarations, FileIndex, FileRecord, Probe, get_key
 from livestage.feed.files.names import Rotations, is_compressed, remove_compression_suffix
 from livestage.feed.files.scanner import FileScanner, list_row_values, skip_rows
-from livestage.feed.proposer.notations import check_notation
-from livestage.feed.proposer.proposal import SampleFile
+from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, SampleFile
 from livestage.feed.schema import SampleTooSmallError, SchemaError, UnknownHeaderError
 from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
 from livestage.protocol.errors import InvalidInputError
@@ -210,9 +209,9 @@ class Scan:
         return Probe(get_key(scanner.first_digest), head, digests, end, file.modification_time_ns)
 
     def _check_notation(self, name: str) -> None:
-        file = SampleFile(name, partial(read_start, self.files[name]))
+        data = read_start(self.files[name], MAX_SAMPLE_BYTES)
         try:
-            check_notation(file, self._create_scanner(name, is_quiet=True).reader, self._source.schema)
+            self._source.check_notation(name, data, self._default_headers[name])
         except SampleTooSmallError as error:
             raise ReadError(str(error)) if self._source.options.should_follow else error from None
 

@@ -9,19 +9,11 @@ from livestage.feed.csv_reader.dates import COMPACT_DATE
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.names import COMMENT_NAME, TIME_NAME
 from livestage.feed.proposer.notations import propose_decimal
-from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES as MAX_SAMPLE_BYTES
 from livestage.feed.proposer.samples import LayoutSample, Sampler
 from livestage.feed.proposer.samples import SampleFile as SampleFile
 from livestage.feed.proposer.summaries import propose_summary_rows, select_required_column
 from livestage.feed.proposer.time_formats import detect_time_ranges, propose_date_formats
-from livestage.feed.schema import (
-    Layout,
-    Notation,
-    Role,
-    Schema,
-    SchemaError,
-    format_setting,
-)
+from livestage.feed.schema import Layout, Notation, Role, Schema, SchemaError, format_setting
 from livestage.feed.schema_options import resolve_names
 
 SeriesProposer = Callable[[Schema, Sequence[LayoutSample], Notices], Schema]
@@ -61,9 +53,7 @@ def propose_schema(
 
 def store_layout(schema: Schema, resolved: Layout) -> Schema:
     """Copy the keys that are not set for all layouts to each layout with the header of `resolved`."""
-    keys = [
-        key for key in Notation.__struct_fields__ if getattr(schema, key) is None and key != "header_line"
-    ]
+    keys = [key for key in set(Notation.__struct_fields__) - {"header_line"} if getattr(schema, key) is None]
     keys += ["time_index", "time_column", "time_formats"] if resolved.time_index else []
     layouts = tuple(
         structs.replace(layout, **{key: getattr(resolved, key) for key in keys})

@@ -165,7 +165,9 @@ class Sampler:
         for index, file in enumerate(files):
             size = max(remaining_bytes // (len(files) - index), MIN_FILE_SAMPLE_BYTES)
             data = file.read_start(size + 1)
-            while size < MAX_HEAD_BYTES and len(data) > size and _count_lines(data) < headers.MAX_TITLE_LINES:
+            while size < min(len(data), MAX_HEAD_BYTES):
+                if max(data.count(b"\n"), data.count(b"\r")) >= headers.MAX_TITLE_LINES:
+                    break
                 data = file.read_start((size := 4 * size) + 1)
             for table in self._read_tables(file, data, file.is_complete and len(data) <= size):
                 key = table.table.layout.delimiter, table.table.layout.names
@@ -249,7 +251,3 @@ class Sampler:
         if not schema.layouts:
             names = ", ".join(file.name for file, _, _ in self.unread_files[:3])
             raise SampleTooSmallError(f"{names or 'the source'} has no data rows")
-
-
-def _count_lines(data: bytes) -> int:
-    return max(data.count(b"\n"), data.count(b"\r"))

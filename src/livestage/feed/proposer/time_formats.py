@@ -81,9 +81,8 @@ def detect_time_ranges(cells: pa.Array, locate: Locator) -> bool | None:
         return len(lengths) <= len(ends)
     if is_period and len(ends) == 1:
         settings = (format_setting("has_time_ranges", value) for value in (True, False))
-        raise SampleTooSmallError(
-            locate(matches[0][0]) + "may end with a time range or a UTC offset", *settings
-        )
+        cause = locate(matches[0][0]) + "may end with a time range or a UTC offset"
+        raise SampleTooSmallError(cause, *settings)
     return is_period or (len(lengths) == 1 < len(ends) and any(start in ends for start, _ in bounds))
 
 
@@ -94,10 +93,8 @@ def propose_time_formats(
     groups: dict[str, list[pa.Array]] = {}
     for cells in columns:
         if probes := select_probes(cells[:: max(1, len(cells) // 50)]):
-            kinds = [
-                "date" if not is_number(c) else "long" if len(c.split(".")[0]) > 7 else "short"
-                for c in probes
-            ]
+            lengths = (len(cell.split(".")[0]) if is_number(cell) else None for cell in probes)
+            kinds = ["date" if length is None else "long" if length > 7 else "short" for length in lengths]
             groups.setdefault(max(kinds, key=kinds.count), []).append(cells)
     formats = propose_date_formats(groups.pop("date"), order, locate) if "date" in groups else ()
     is_known_date = bool(formats)
@@ -230,6 +227,5 @@ def _check_day_first(cells: Sequence[str], locate: Locator) -> None:
     steps = [b for a, b in changes if a.group(1, 2) == b.group(1, 2) and abs(int(a[3]) - int(b[3])) == 1]
     is_annual = len({date.group(1, 2, 4) for date in matches}) == 1
     if 2 * len(steps) > len(changes) and not is_annual:
-        raise times.create_order_error(
-            locate(steps[0][0]) + "may start with its year or its day", ["ymd", "dmy"]
-        )
+        cause = locate(steps[0][0]) + "may start with its year or its day"
+        raise times.create_order_error(cause, ["ymd", "dmy"])
