@@ -57,6 +57,13 @@ entry in `skip_lines` loses nothing, and other units are refused.
 **The code did not shrink.** The reader without its state has 1,300 lines, against 2,454. The proposer, with the forecaster's time columns in `forecasting/`, adds 1,460, and replaces about 550 there. The knowledge of
 notations is the same size wherever it runs. What went is the state that carried decisions from row to row.
 
+**Each file is compared with its layout before its rows are read.** The reader alone stopped at `13/06` or `1,5`, after it had fed `12/06` as December 6 and `1,250` as 1250. A check in the sample missed
+later files. Reading each file by its own evidence was rejected: the reading of a growing file could change, and with it the digest that identifies it. So the feed stops, and a key for a prefix of the
+name resolves it, also after a rotation. Comparing a one-day file with the other files' times was rejected too: daily files named `01-01`, `01-02` sort so that the swapped reading always continues them.
+
+**A stream withholds its recent collisions.** The refusal needs 20 of 48 rows, since local time and revised rows collide too. Until then a late id was averaged into batches. Such slots are now gaps while
+a refusal can still follow. The rows that the id check needs are stored, since with one poll per run it saw no history.
+
 ## What failed
 
 - The first proposer skipped any rows above a file's first header as titles. That is exactly a part that `copytruncate` cut, whose writer later restarted and wrote a header. A row there is now read, or

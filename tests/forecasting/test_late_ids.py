@@ -8,6 +8,7 @@ from livestage.protocol.job import JobConfig
 from tests.feed.csv_files import compute_traffic, format_rows, format_time, write_table
 from tests.feed.receivers import append_text, feed_source
 from tests.feed.trials import Trial
+from tests.forecasting.series_files import list_stored_values
 
 JOB = JobConfig(name="forecaster", model=FORECASTER_MODEL, stage_count=1)
 FIRST_POLL_COUNT = 100
@@ -70,3 +71,20 @@ def test_single_revised_row_is_averaged_once_later_rows_have_no_collision(trial)
     assert list_drawn_values(batcher) == pytest.approx(
         [compute_traffic(i) + 50 * (i == 99) for i in range(148)]
     )
+
+
+def test_column_that_began_with_words_stops_the_stream_once_it_has_numbers(tmp_path):
+    def format_polls(start, stop):
+        rows = (
+            (format_time(i), compute_traffic(i), "offline" if i < 50 else compute_traffic(i, 7))
+            for i in range(start, stop)
+        )
+        return format_rows(rows)
+
+    trial = Trial(tmp_path)
+    trial.path = write_table(trial.spool / "a.csv", "time,load,backup", [])
+    feed_poll(trial, format_polls(0, 50))
+    with pytest.raises(SchemaError, match=r'columns\.backup = "value"'):
+        feed_poll(trial, format_polls(50, 80))
+    batcher = feed_poll(trial, "", schema=decode_schema('columns.backup = "value"'))
+    assert list_stored_values(batcher)["a/backup"] == [compute_traffic(i, 7) for i in range(50, 80)]

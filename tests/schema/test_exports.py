@@ -10,7 +10,7 @@ from livestage.feed.proposer.proposal import propose_schema
 from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.proposal import propose_series
-from tests.forecasting.series_files import format_unix_time, list_values, load_values
+from tests.forecasting.series_files import format_unix_time, list_values, load_after_refusal, load_values
 from tests.schema.tables import (
     create_sample,
     expect_refusal,
@@ -64,6 +64,7 @@ def assert_loads(directory, id_count=1):
         pytest.param("Cas;Hodnota", "{time.day}. {time.month}. {time:%Y %H:%M};{load}", id="czech"),
         pytest.param("Vrijeme;Vrijednost", "{time:%d.%m.%Y. %H:%M};{load}", id="croatian"),
         pytest.param("timestamp,Datum,load", "{time},{time:%d.%m.%y},{load}", id="second_date"),
+        pytest.param("timestamp,billing,load", "{time},{time:%m/%d/%y},{load}", id="second_date_by_its_days"),
         pytest.param("timestamp,firmware,load", "{unix},7.2.15,{load}", id="version"),
     ],
 )
@@ -176,3 +177,40 @@ def test_address_with_the_form_of_a_grouped_number_needs_its_role():
     text = "ip,load\n192.168.100.101,5\n"
     expect_refusal(text, "line 2", 'columns.ip = "text"')
     assert read_column(text, "ip", 'columns.ip = "text"') == ["192.168.100.101"]
+
+
+@pytest.mark.parametrize("pattern", ["%H%M", "%H%M%S"])
+def test_clock_time_without_its_leading_zeros_is_read(tmp_path, pattern):
+    rows = [
+        f"{time:%Y-%m-%d},{int(f'{time:{pattern}}')},{load}\n"
+        for time, load in zip(TIMES, LOADS[0], strict=True)
+    ]
+    (tmp_path / "a.csv").write_text("date,time,load\n" + "".join(rows))
+    assert_loads(tmp_path)
+
+
+def test_days_of_a_report_beside_the_unix_times_of_its_export_need_their_key(tmp_path):
+    days = np.arange("2024-06-14", "2024-10-12", dtype="datetime64[D]")
+    rows = [
+        f"{day},s{site},{1_780_000_000 + 3 * index + site},{LOADS[site][index]}\n"
+        for index, day in enumerate(days)
+        for site in range(3)
+    ]
+    (tmp_path / "a.csv").write_text("day,site,timestamp,load\n" + "".join(rows))
+    all_series = load_after_refusal(tmp_path, 'time_column = "day"')
+    assert [(item.interval_s, item.values.tolist()) for item in all_series] == [
+        (86_400, i) for i in LOADS[:3]
+    ]
+
+
+@pytest.mark.parametrize("text_count", [2, 5, 8])
+def test_short_table_whose_last_rows_have_its_only_numbers_needs_its_key(text_count):
+    answers = [f"answer x{'x' * row}" for row in range(text_count)] + ["42", "43"]
+    text = "question,answer\n" + "".join(f"q{row},{answer}\n" for row, answer in enumerate(answers))
+    expect_refusal(text, "has the form of a header", "header_line = 1")
+    assert read_column(text, "answer", "header_line = 1", 'columns.answer = "text"') == answers
+
+
+def test_quotation_across_tab_separated_rows_of_text_does_not_join_them():
+    text = 'source\ttarget\na\t"Down again\nb\tfor hours\nc\tthey say"\nd\tup\n'
+    expect_refusal(text, "line 2: .* no closing quote", "has_multiline_cells = true")

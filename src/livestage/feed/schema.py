@@ -74,6 +74,8 @@ class Notation(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     """Only the forecaster has one."""
     clock_columns: tuple[str, ...] | None = None
     """A clock time, or an hour and a minute, that complete the date in `time_column`."""
+    clock_width: Literal[4, 6] | None = None
+    """The digits of a clock time such as 0015, which may have lost its leading zeros."""
     zone_column: str | None = None
     """Empty for none."""
     time_formats: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
@@ -94,9 +96,8 @@ class Notation(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     def __post_init__(self) -> None:
         _check_zone("zone", self.zone)
         if unknown := [f for f in self.time_formats or () if f not in NAMED_TIME_FORMATS and "%" not in f]:
-            raise InvalidInputError(
-                f"time_formats has {unknown}, expected {list(NAMED_TIME_FORMATS)} or a pattern such as %d%m%y"
-            )
+            expected = f"{list(NAMED_TIME_FORMATS)} or a pattern such as %d%m%y"
+            raise InvalidInputError(f"time_formats has {unknown}, expected {expected}")
 
 
 class Layout(Notation, frozen=True, kw_only=True, omit_defaults=True):
@@ -189,9 +190,7 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
 
 def format_setting(key: str, value: object) -> str:
     """Return the TOML line that sets `key`, which may be dotted, as in `columns.load`."""
-    parts = (
-        part if re.fullmatch(r"[\w-]+", part, re.ASCII) else _encode_value(part) for part in key.split(".", 1)
-    )
+    parts = (i if re.fullmatch(r"[\w-]+", i, re.ASCII) else _encode_value(i) for i in key.split(".", 1))
     return f"{'.'.join(parts)} = {_encode_value(value)}"
 
 

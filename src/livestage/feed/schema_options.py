@@ -13,7 +13,7 @@ FILE_COLUMN = "file"
 """As an id column, the name of the file."""
 
 _NAME_LIST_KEYS = ("id_columns", "value_columns", "counter_columns", "clock_columns")
-_TIME_KEYS = ("time_column", "clock_columns", "zone_column", "time_formats", "date_order")
+_TIME_KEYS = ("time_column", "clock_columns", "clock_width", "zone_column", "time_formats", "date_order")
 _ROLE_KEYS = ("id_columns", "value_columns")
 
 

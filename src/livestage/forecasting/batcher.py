@@ -79,7 +79,7 @@ class WindowBatcher(SeriesBatcher):
         self.dataset = SeriesDataset(Schema(), notices, MAX_RETAINED_OBSERVATIONS)
         self._model_options = model_options
         self._seed = seed
-        self._monitor = IdMonitor()
+        self._monitor = IdMonitor(is_stream=True)
         self._counts = RowCounts()
         self._batched_count = 0
         """The rows up to the end of the last batch."""
@@ -114,7 +114,7 @@ class WindowBatcher(SeriesBatcher):
             SeriesDataset(schema, self.notices, MAX_RETAINED_OBSERVATIONS),
             RowCounts(),
         )
-        self._monitor, parts = IdMonitor(), iter(state)
+        self._monitor, parts = IdMonitor(is_stream=True), iter(state)
         if (first_part := next(parts, None)) is not None:
             self._counts = msgspec.msgpack.decode(first_part, type=RowCounts)
             if self._counts.version != STATE_VERSION:

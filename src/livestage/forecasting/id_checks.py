@@ -14,7 +14,7 @@ from livestage.feed.rows import Rows
 from livestage.feed.schema import Role, Schema, SchemaError, format_setting
 from livestage.forecasting import hidden_ids
 from livestage.forecasting.hidden_ids import ColumnSample
-from livestage.forecasting.series import FloatArray, IndexArray
+from livestage.forecasting.series import MIN_CONFLICT_COUNT, FloatArray, IndexArray
 from livestage.forecasting.series_keys import get_file_stem, has_file_id
 
 MAX_COMPARED_COLUMNS = 16
@@ -33,6 +33,8 @@ _STATE_NAME = re.compile(
     r"reason|cause|message|(^|_)(rat|is|has|flag|dow|doy|hour|msg|info)(_|$)"
 )
 """Columns that describe a series' state, which may change once and for all."""
+_NUMERIC_LABEL_NAME = re.compile(rf"{ATTRIBUTE_NAME.pattern}|{TEXT_ATTRIBUTE_NAME.pattern}|slot|index|no")
+_NUMBER = r"^-?\d+([.,]\d+)?$"
 _SOURCE_NAME = re.compile(r"descr|export")
 """Text that describes a device or a file. It changes with an upgrade, or with a replacement."""
 
@@ -88,7 +90,8 @@ class Table:
 class IdMonitor:
     """Checks the attributes and gauges of the rows that follow the sample."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_stream: bool = False) -> None:
+        self._is_stream = is_stream
         self._parts: dict[pa.Schema, deque[Rows]] = {}
         """The recent rows, by their columns."""
         self._unchecked_counts: dict[pa.Schema, int] = {}
@@ -110,6 +113,8 @@ class IdMonitor:
         if CHECKS_PER_ROW * self._unchecked_counts[key] >= row_count:
             table = Table(parts, [part.table for part in parts], schema.has_dates())
             table.sort_rows(id_columns, has_file_id(schema, id_columns))
+            for name in candidates if self._is_stream and schema.value_columns is None else ():
+                _check_late_numbers(table, name)
             check_hidden_ids(table, candidates, list(table.numbers), is_sample=False)
             self._unchecked_counts[key] = 0
 
@@ -125,6 +130,18 @@ class IdMonitor:
             rows = Rows(stem, np.zeros(len(table), np.int64), table, np.frombuffer(times, "<f8"), stem=stem)
             self._parts.setdefault(table.schema, deque(maxlen=MAX_RECENT_READS)).append(rows)
             self._unchecked_counts[table.schema] = MAX_RECENT_CELLS
+
+
+def _check_late_numbers(table: Table, name: str) -> None:
+    """Refuse an attribute that had only words such as `offline` in the sample, and now has measurements."""
+    if name in table.numbers or is_description(name) or _NUMERIC_LABEL_NAME.fullmatch(name):
+        return
+    count = table.compute_share(name, _NUMBER) * len(table.encode_cells(name))
+    if count >= MIN_CONFLICT_COUNT and table.compute_share(name, rf"{_NUMBER}|^\D*$") == 1:
+        settings = (format_setting(f"columns.{name}", role) for role in (Role.VALUE, Role.ID, Role.IGNORE))
+        raise SchemaError(
+            f"column {name!r} is not used, as it began with words, but it has numbers", *settings
+        )
 
 
 def _encode_part(rows: Rows) -> tuple[str, bytes, bytes]:

@@ -29,6 +29,7 @@ from livestage.feed.schema import (
     SchemaError,
     format_setting,
 )
+from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 
 MAX_CLOCK_ROW_COUNT = 200_000
 MAX_TIMES_PER_DATE = 2
@@ -71,6 +72,10 @@ def propose_times(sample: LayoutSample, schema: Schema) -> Layout:
             layout = structs.replace(
                 layout, clock_columns=_select_clocks(sample, layout, others, schema) or None
             )
+        if layout.clock_width is None and len(layout.clock_columns or ()) == 1:
+            probes = sample.list_probes(layout.list_time_parts()[1])
+            if (width := max(map(len, filter(str.isdigit, probes)), default=0)) > 2:
+                layout = structs.replace(layout, clock_width=6 if width > 4 else 4)
         if layout.zone_column is None:
             layout = structs.replace(layout, zone_column=_select_zone_column(sample, layout, others, schema))
     if layout.has_time_ranges is None:
@@ -84,10 +89,20 @@ def propose_times(sample: LayoutSample, schema: Schema) -> Layout:
 
 
 def has_evident_dates(sample: LayoutSample, name: str) -> bool:
-    """A port such as 1/1/10 and a version such as 7.2.15 have the form of a date too."""
-    return sample.has_dates(name) and bool(
-        _DATE_WORD.search(name) or not _has_only(sample, name, _SHORT_DATE.fullmatch)
-    )
+    """A port such as 1/1/10 and a version such as 7.2.15 have the form of a date, but not the rows' days."""
+    has_dates, layout = sample.has_dates(name), sample.layout
+    if not has_dates or _DATE_WORD.search(name) or not _has_only(sample, name, _SHORT_DATE.fullmatch):
+        return has_dates
+    notation = times.TimeNotation(layout, "UTC", "UTC")
+    row_times = times.parse_times(sample.get_cells(str(layout.time_column)), notation)
+    distances = (np.abs(row_times - days) for days in _list_readings(sample, name))
+    return any((item < 2 * times.SECONDS_PER_DAY).mean() >= MIN_FIT_SHARE for item in distances)
+
+
+def _list_readings(sample: LayoutSample, name: str) -> list[times.FloatArray]:
+    """Return the times of the column in each order of day and month."""
+    layouts = (structs.replace(sample.layout, time_formats=(order,)) for order in dates.DATE_ORDERS)
+    return [times.parse_times(sample.get_cells(name), times.TimeNotation(item, "UTC")) for item in layouts]
 
 
 def _has_only(sample: LayoutSample, name: str, is_valid: Callable[[str], object]) -> bool:
@@ -127,7 +142,14 @@ def _select_time_column(sample: LayoutSample, names: Sequence[str]) -> str:
     dated = [name for name in names if sample.has_dates(name)]
     if (unix_names := select_names(named, UNIX_TIME)) and set(dated).isdisjoint(named):
         counts = {name: len(sample.get_cells(name).unique()) for name in (*dated, *unix_names)}
-        dated = [name for name in dated if MAX_TIMES_PER_DATE * counts[name] > counts[unix_names[0]]]
+        seconds = [int(c[:10]) for c in filter(UNIX_TIME.fullmatch, sample.list_probes(unix_names[0]))]
+        coarse = [name for name in dated if MAX_TIMES_PER_DATE * counts[name] <= counts[unix_names[0]]]
+        # Dates over a longer period can be those of a report, and the Unix times those of its export.
+        for name in (name for name in coarse if coarse == dated and counts[name] >= MIN_OBSERVATION_COUNT):
+            reading = max((item[np.isfinite(item)] for item in _list_readings(sample, name)), key=len)
+            if len(reading) and np.ptp(reading) > 2 * np.ptp(seconds):
+                raise _create_time_column_error(sample, [name, *unix_names])
+        dated = [name for name in dated if name not in coarse]
     candidates = (
         dated
         or (not unix_names and select_names((name for name in named if "date" in name), dates.COMPACT_DATE))
@@ -137,11 +159,15 @@ def _select_time_column(sample: LayoutSample, names: Sequence[str]) -> str:
     )
     candidates = [name for name in patterns.PREFERRED_TIME_NAMES if name in candidates][:1] or candidates
     if len(candidates) != 1:
-        problem = "several time columns" if candidates else "no time column"
-        settings = [format_setting("time_column", name) for name in (candidates or sample.layout.names)[:3]]
-        cause = f"found {problem} in {candidates or list(sample.layout.names)}; pass --time-column"
-        raise SchemaError(f"{sample.tables[0].file.name}: {cause}", *settings)
+        raise _create_time_column_error(sample, candidates)
     return candidates[0]
+
+
+def _create_time_column_error(sample: LayoutSample, candidates: Sequence[str]) -> SchemaError:
+    problem = "several time columns" if candidates else "no time column"
+    settings = [format_setting("time_column", name) for name in (candidates or sample.layout.names)[:3]]
+    cause = f"found {problem} in {list(candidates or sample.layout.names)}; pass --time-column"
+    return SchemaError(f"{sample.tables[0].file.name}: {cause}", *settings)
 
 
 def _select_clocks(

@@ -140,7 +140,9 @@ class TableConverter:
         name, *clock_names = names = [str(layout.time_column), *(layout.clock_columns or ())]
         zones = self._get_cells(layout.zone_column) if layout.zone_column else None
         dates, notation = self._get_cells(name), self._get_time_notation(names)
-        cells = times.join_time_cells(dates, list(map(self._get_cells, clock_names)), zones)
+        cells = times.join_time_cells(
+            dates, list(map(self._get_cells, clock_names)), zones, layout.clock_width
+        )
         values = times.parse_times(cells, notation)
         is_placeholder = times.mark_placeholders(dates, values, layout)
         self._is_omitted |= is_placeholder
@@ -210,6 +212,7 @@ class TableConverter:
                 rows = [[cells[i].strip() for i in indices] for cells in lines]
                 valid_count = sum(all(is_data(c) or numbers.is_missing(c) for c in row) for row in rows)
                 are_rows[index] = all(any(map(is_data, row)) for row in rows) and 2 * valid_count > len(rows)
+                are_rows[index] |= delimiter == "\t" and "\t" in text  # A cell rarely has a tab.
         cause = 'has a quoted cell with no closing quote in its line. Write a quote in a quoted cell as ""'
         self._add_line_problem(are_rows, cause, format_setting("has_multiline_cells", True))
         self._add_line_problem(is_stray, cause)

@@ -39,12 +39,16 @@ class TimeNotation(NamedTuple):
     ambiguous_zone: str | None = None
 
 
-def join_time_cells(dates: pa.Array, clocks: Sequence[pa.Array], zones: pa.Array | None) -> pa.Array:
+def join_time_cells(
+    dates: pa.Array, clocks: Sequence[pa.Array], zones: pa.Array | None, clock_width: int | None = None
+) -> pa.Array:
     """Return one cell for each row. A date with a clock time other than midnight keeps it."""
     if clocks:
         days = pc.replace_substring_regex(dates, MIDNIGHT.pattern, "")
-        # A number such as 0930 may have lost its leading zero.
-        clock = pc.replace_substring_regex(clocks[0], r"^(\d{3}|\d{5})$", r"0\1")
+        padded = pc.utf8_lpad(clocks[0], clock_width or 0, "0")
+        clock = pc.if_else(match_cells(clocks[0], r"^\d+$"), padded, clocks[0])
+        # Without a width, only a number such as 930 shows that it has lost a zero.
+        clock = pc.replace_substring_regex(clock, r"^(\d{3}|\d{5})$", r"0\1")
         joined = pc.binary_join_element_wise(days, clock, *clocks[1:], " ")
         dates = pc.if_else(match_cells(days, ":|^$") | match_cells(clock, "^$"), dates, joined)
     if zones is not None:

@@ -115,7 +115,7 @@ def _match_header(
         return FoundHeader(delimiter, tuple(influx.cells), influx.number) if influx is not lines[-1] else None
     if is_stated:
         rows = [line for line in lines[1:] if line.has_data]
-        has_units = rows and not lines[1].has_data and _has_unit_cells(lines[1], rows)
+        has_units = rows and rows[0] in lines[2:3] and _has_unit_cells(lines[1], rows)
         unit_lines = (lines[1].text,) if has_units else ()
         return FoundHeader(delimiter, tuple(lines[0].cells), lines[0].number, unit_lines)
     tables = _list_tables(lines)
@@ -273,7 +273,10 @@ def _select_header_line(table: _Table) -> tuple[_Line, list[_Line], _Line | None
         header, units = upper, [header, *units]
     while units and not _has_titles(header, rows[0]):
         header = units.pop(0)
-    return header, units, None
+    # Several lines of words directly above it can be a header and rows of text.
+    above = [i for i in table.above[-2:] if header.number - i.number in (1, 2) and i.kinds == header.kinds]
+    is_row = len(above) == 2 and not any(map(TIME_WORD.search, _get_names(header))) and not units
+    return header, units, next(i for i in table.above if i.kinds == header.kinds) if is_row else None
 
 
 def _are_units(cells: Sequence[str], time_indices: Sequence[int]) -> bool:

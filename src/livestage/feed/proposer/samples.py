@@ -209,12 +209,9 @@ class Sampler:
         )
 
     def _add_layout(self, source_name: str, header: FoundHeader) -> None:
-        schema = self.schema
-        layout = Layout(
-            header=header.titles,
-            delimiter=None if schema.delimiter else header.delimiter,
-            header_line=header.line_number if header.is_line_needed else None,
-        )
+        schema, line = self.schema, header.line_number if header.is_line_needed else None
+        delimiter = None if schema.delimiter else header.delimiter
+        layout = Layout(header=header.titles, delimiter=delimiter, header_line=line)
         if repeated := [name for name, count in Counter(layout.names).items() if count > 1]:
             raise SchemaError(
                 f"{source_name}: the header repeats the columns {repeated}; give them names that differ in a "
