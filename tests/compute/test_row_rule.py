@@ -51,6 +51,13 @@ def log_statistics(layer, values):
     return values
 
 
+def rotate_pairs(layer, values):
+    """The rotary embedding of Llama's reference code."""
+    angles = torch.arange(values.shape[1])[:, None] / torch.arange(1.0, 1 + WIDTH // 2)
+    pairs = torch.view_as_complex(values.unflatten(2, (-1, 2)))
+    return torch.view_as_real(pairs * torch.polar(torch.ones_like(angles), angles)).flatten(2)
+
+
 def zero_outliers(layer, values):
     values = values.clone()
     values[values > 2] = 0
@@ -62,10 +69,12 @@ INDEPENDENT_FUNCTIONS = {
     "time_major": encode_causally,
     "loop": run_steps,
     "log": log_statistics,
+    "complex": rotate_pairs,
     "masked_assignment": zero_outliers,
     "recurrent": lambda layer, values: layer.lstm(values.transpose(0, 1))[0].transpose(0, 1),
     "convolution": lambda layer, values: layer.convolution(values.mT).mT,
     "instance_norm": lambda layer, values: (values - values.mean(1, True)) / values.std(1, keepdim=True),
+    "functional_norm": lambda layer, values: functional.instance_norm(values.mT).mT,
     "last_token": lambda layer, values: values + values[torch.arange(len(values)), -1][:, None],
     "gather": lambda layer, values: values.gather(1, values.argsort(1)) + values.topk(1).values,
     "attention": lambda layer, values: functional.scaled_dot_product_attention(values, values, values),
@@ -81,6 +90,7 @@ COMBINING_FUNCTIONS = {
     "total": lambda layer, values: values / values.abs().max(),
     "projected": lambda layer, values: values + layer.linear(values.flatten(0, 1).mean(0)),
     "softmax": lambda layer, values: values.transpose(0, 1).softmax(1).transpose(0, 1),
+    "batch_norm": lambda layer, values: functional.batch_norm(values.mT, None, None, training=True).mT,
     "first_row": lambda layer, values: values - values[:1],
     "roll": lambda layer, values: values + values.roll(1, 0),
     "covariance": lambda layer, values: values @ (values[:, 0].T @ values[:, 0]) / 50,
@@ -171,6 +181,86 @@ def test_branch_on_a_new_shape_halts(name):
     pipeline.run_step(create_batch(5))
     with pytest.raises(InvalidInputError, match=f"rule 'rows': .*{LINE}.*microbatch_count = 1"):
         pipeline.run_step(create_batch(9))
+
+
+class FrozenStartModel(FunctionModel):
+    def build_unsplit(self):
+        module = super().build_unsplit()
+        module[0].requires_grad_(False)
+        return module
+
+
+class TimeMajorModel(FunctionModel):
+    class Input(nn.Linear):
+        def forward(self, values):
+            return super().forward(values).transpose(0, 1)
+
+    class Layer(FunctionLayer):
+        def forward(self, values):
+            return super().forward(values.transpose(0, 1))
+
+    def build_unsplit(self):
+        layer = self.Layer(self.name, self.min_length)
+        return nn.Sequential(self.Input(WIDTH, WIDTH), layer, nn.Linear(WIDTH, 1))
+
+
+UNTRACKED_ROWS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the audit expects the rows in the first dimension"
+)
+
+
+@pytest.mark.parametrize("model", [FrozenStartModel, pytest.param(TimeMajorModel, marks=UNTRACKED_ROWS)])
+def test_branch_on_a_new_shape_halts_with_another_input(model):
+    pipeline = start_pipeline(create_job(model, name="mean", min_length=9))
+    with pytest.raises(InvalidInputError, match="rule 'rows'"):
+        pipeline.run_step(create_batch(9))
+
+
+class PositionModel(FunctionModel):
+    """The second stage also gets learned positions, which have no rows."""
+
+    class Input(nn.Embedding):
+        def forward(self, values):
+            return values * self.weight[0], super().forward(torch.arange(values.shape[1]))
+
+    class Layer(nn.Linear):
+        def forward(self, arguments):
+            values, positions = arguments
+            return super().forward((values + positions).cumsum(1))
+
+    def build_unsplit(self):
+        return nn.Sequential(self.Input(9, WIDTH), self.Layer(WIDTH, WIDTH), nn.Linear(WIDTH, 1))
+
+
+def test_length_that_equals_the_row_count_halts_no_step(tmp_path):
+    pipeline = start_pipeline(create_job(PositionModel))
+    assert pipeline.job.microbatch_count == 4
+    assert_equals_unsplit(pipeline, [create_batch(ROW_COUNT // 4)], tmp_path)
+
+
+class LayerNormOverRows(nn.Module):
+    def forward(self, values):
+        return functional.layer_norm(values, values.shape)
+
+
+class StockLayerModel(FunctionModel):
+    """Only a container calls the middle layer."""
+
+    def build_unsplit(self):
+        layers = {
+            "batch_first": nn.TransformerEncoderLayer(WIDTH, 2, 16, dropout=0.0, batch_first=True),
+            "time_major": nn.TransformerEncoderLayer(WIDTH, 2, 16, dropout=0.0),
+            "softmax": nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.Softmax(0)),
+            "layer_norm": nn.Sequential(nn.Linear(WIDTH, WIDTH), LayerNormOverRows()),
+        }
+        return nn.Sequential(nn.Linear(WIDTH, WIDTH), layers[self.name], nn.Linear(WIDTH, 1))
+
+
+@pytest.mark.parametrize("name", ["batch_first", "time_major", "softmax", "layer_norm"])
+def test_layer_of_pytorch_in_a_container_trains_as_unsplit(tmp_path, name):
+    pipeline = start_pipeline(create_job(StockLayerModel, name=name))
+    assert pipeline.job.microbatch_count == (4 if name == "batch_first" else 1)
+    assert_equals_unsplit(pipeline, [create_batch(length) for length in (4, 7)], tmp_path)
 
 
 def test_audit_of_a_new_shape_changes_no_bit():
