@@ -21,7 +21,8 @@ import safetensors.torch
 import torch
 
 from livestage.compute.model import load_model
-from livestage.feed.schema import Schema, normalize_name
+from livestage.feed.column_names import normalize_name
+from livestage.feed.schema import Schema
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.evaluation import Forecaster, evaluate_forecaster
 from livestage.forecasting.jobs import create_forecaster_job, iterate_series_batches

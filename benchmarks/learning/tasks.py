@@ -6,7 +6,8 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from livestage.feed.schema import Schema, normalize_name
+from livestage.feed.column_names import normalize_name
+from livestage.feed.schema import Schema
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.series import Series
 from livestage.forecasting.windows import sample_batch, select_training_series

@@ -74,9 +74,7 @@ ONE_STAGE = replace(SLOW_COPIES, shape=replace(SLOW_COPIES.shape, stage_count=1)
 def scale_down_limits(settings: Settings) -> Iterator[None]:
     """Shrink the product's size limits, so that a run of 50 small steps checkpoints and prunes."""
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(
-            hash_seed, "_STARTUP_VALUE", ""
-        )  # Simulated hosts have no variables.
+        patch.setattr(hash_seed, "_STARTUP_VALUE", "")  # Simulated hosts have no variables.
         patch.setattr(checkpoint_schedule, "MAX_REPLAY_STEPS", settings.checkpoint_interval_steps)
         patch.setattr(log_format, "STEPS_PER_SEGMENT", settings.steps_per_segment)
         patch.setattr(log_format, "TRIM_MARGIN_STEPS", settings.trim_margin_steps)
