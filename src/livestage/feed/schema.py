@@ -12,7 +12,6 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct, structs
 
-from livestage.feed.column_names import normalize_name as normalize_name
 from livestage.feed.column_names import normalize_titles
 from livestage.feed.csv_reader.zones import find_zone
 from livestage.protocol.errors import InvalidInputError
@@ -58,7 +57,8 @@ class Role(enum.StrEnum):
 
 VALUE_ROLES = frozenset({Role.VALUE, Role.GAUGE, Role.RISING_GAUGE, Role.COUNTER, Role.COUNTER32})
 INDEX_FORMAT = "index"
-NAMED_TIME_FORMATS = ("date", "dmy", "mdy", "ymd", "unix", "spreadsheet", "week", INDEX_FORMAT)
+DATE_FORMATS = ("date", "dmy", "mdy", "ymd")
+NAMED_TIME_FORMATS = (*DATE_FORMATS, "unix", "spreadsheet", "week", INDEX_FORMAT)
 DateOrder = Literal["dmy", "mdy", "ymd"]
 
 
@@ -74,6 +74,8 @@ class Notation(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     """Only the forecaster has one."""
     clock_columns: tuple[str, ...] | None = None
     """A clock time, or an hour and a minute, that complete the date in `time_column`."""
+    clock_width: Literal[4, 6] | None = None
+    """The digits of a clock time such as 0015, which may have lost its leading zeros."""
     zone_column: str | None = None
     """Empty for none."""
     time_formats: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
@@ -94,9 +96,8 @@ class Notation(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     def __post_init__(self) -> None:
         _check_zone("zone", self.zone)
         if unknown := [f for f in self.time_formats or () if f not in NAMED_TIME_FORMATS and "%" not in f]:
-            raise InvalidInputError(
-                f"time_formats has {unknown}, expected {list(NAMED_TIME_FORMATS)} or a pattern such as %d%m%y"
-            )
+            expected = f"{list(NAMED_TIME_FORMATS)} or a pattern such as %d%m%y"
+            raise InvalidInputError(f"time_formats has {unknown}, expected {expected}")
 
 
 class Layout(Notation, frozen=True, kw_only=True, omit_defaults=True):
@@ -122,6 +123,9 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
     """Of files without a byte-order mark."""
     date_order: DateOrder | None = None
     """Restricts the `time_formats` that are proposed."""
+    date_orders: dict[str, DateOrder] = {}
+    decimal_marks: dict[str, Literal[".", ","]] = {}
+    """Both override a layout's notation for the files whose name starts with the key."""
     ambiguous_zone: str | None = None
     """The zone that an abbreviation such as BST stands for."""
     missing: tuple[str, ...] = ()
@@ -169,6 +173,15 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
         layout = structs.replace(layout, **{key: value for key, value in values.items() if value is not None})
         return structs.replace(layout, delimiter=layout.delimiter or ",")
 
+    def resolve_file_layout(self, layout: Layout, name: str) -> Layout:
+        """Return the resolved `layout` with the keys for the longest prefix of the file's `name`."""
+        order, mark = (
+            values.get(max(filter(name.startswith, values), key=len, default=""))
+            for values in (self.date_orders, self.decimal_marks)
+        )
+        formats = tuple(order if order and f in DATE_FORMATS else f for f in layout.time_formats or ())
+        return structs.replace(layout, time_formats=formats or None, decimal=mark or layout.decimal)
+
     def has_dates(self) -> bool:
         """Whether the times of the series are Unix times, directly or by a time table, and no index."""
         formats = [self.resolve_layout(layout).time_formats for layout in self.layouts]
@@ -177,9 +190,7 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
 
 def format_setting(key: str, value: object) -> str:
     """Return the TOML line that sets `key`, which may be dotted, as in `columns.load`."""
-    parts = (
-        part if re.fullmatch(r"[\w-]+", part, re.ASCII) else _encode_value(part) for part in key.split(".", 1)
-    )
+    parts = (i if re.fullmatch(r"[\w-]+", i, re.ASCII) else _encode_value(i) for i in key.split(".", 1))
     return f"{'.'.join(parts)} = {_encode_value(value)}"
 
 

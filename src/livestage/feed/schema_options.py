@@ -13,7 +13,7 @@ FILE_COLUMN = "file"
 """As an id column, the name of the file."""
 
 _NAME_LIST_KEYS = ("id_columns", "value_columns", "counter_columns", "clock_columns")
-_TIME_KEYS = ("time_column", "clock_columns", "zone_column", "time_formats", "date_order")
+_TIME_KEYS = ("time_column", "clock_columns", "clock_width", "zone_column", "time_formats", "date_order")
 _ROLE_KEYS = ("id_columns", "value_columns")
 
 
@@ -34,9 +34,7 @@ def create_stated_schema(
     """Return the keys that the command line's options set."""
 
     def normalize_names(names: Sequence[str], *reserved: str) -> tuple[str, ...] | None:
-        return (
-            tuple(normalize_percent_name(name) for name in names if name not in reserved) if names else None
-        )
+        return tuple(normalize_percent_name(n) for n in names if n not in reserved) if names else None
 
     return Schema(
         encoding="utf-8" if encoding == "utf-8-sig" else encoding,
@@ -56,7 +54,7 @@ def create_stated_schema(
 def override_keys(base: Schema, stated: Schema) -> Schema:
     """Return `base` with each key that `stated` sets."""
     values: dict[str, Any] = _get_set_keys(stated)
-    values |= {"columns": base.columns | stated.columns, "metrics": base.metrics | stated.metrics}
+    values |= {key: getattr(base, key) | value for key, value in values.items() if isinstance(value, dict)}
     return structs.replace(base, **values)
 
 
@@ -103,11 +101,8 @@ def resolve_names(schema: Schema, names: Collection[str], should_check: bool = T
     for key in ("time_column", "zone_column", "required_column"):
         values[key] = getattr(schema, key) and resolve_name(key, getattr(schema, key))
     values["columns"] = {resolve_name("columns", name): role for name, role in schema.columns.items()}
-    if (
-        schema.file_id
-        and schema.id_columns is not None
-        and FILE_COLUMN in set(names) - set(schema.id_columns)
-    ):
+    is_file_stated = schema.file_id and schema.id_columns is not None
+    if is_file_stated and FILE_COLUMN in set(names) - set(schema.id_columns or ()):
         values["id_columns"] = (*values.get("id_columns", ()), FILE_COLUMN)
     return structs.replace(schema, **values)
 

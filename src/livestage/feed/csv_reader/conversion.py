@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import cached_property, partial
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -13,18 +13,11 @@ from livestage.feed.csv_reader.dates import is_date
 from livestage.feed.csv_reader.records import Mask, Records, has_stray_quote, match_cells
 from livestage.feed.csv_reader.units import describe_header_unit
 from livestage.feed.csv_reader.zones import find_title_zone
-from livestage.feed.notices import Notices
 from livestage.feed.rows import RejectedRow, Rows
 from livestage.feed.schema import INDEX_FORMAT, Layout, Role, Schema, SchemaError, format_setting
 
 TEXT_ROLES = (Role.TEXT, Role.ID, Role.ATTRIBUTE)
 SKIP_INVALID = format_setting("on_invalid", "skip")
-
-
-class _Problem(NamedTuple):
-    mask: Mask
-    explain: Callable[[int], SchemaError]
-    """Takes the index of a marked record. The cause follows the record's line number."""
 
 
 class TableConverter:
@@ -34,13 +27,16 @@ class TableConverter:
         self, source_name: str, schema: Schema, layout: Layout, titles: Sequence[str], records: Records
     ) -> None:
         """`layout` is resolved. `titles` are the header's cells, which may state a zone or a unit."""
-        self._source_name, self._schema, self._layout, self._records = source_name, schema, layout, records
+        self._source_name, self._schema, self._records = source_name, schema, records
+        self._layout = schema.resolve_file_layout(layout, source_name)
         self._titles = dict(zip(layout.names, titles, strict=True))
-        self._problems: list[_Problem] = []
+        self._problems: list[tuple[Mask, Callable[[int], SchemaError]]] = []
+        """Invalid records, and the error for an index. Its cause follows the record's line number."""
         self._is_omitted = np.zeros(len(records), bool)
         self._has_data = np.zeros(len(records), bool)
         """The record has a valid number or time."""
-        self._notices: list[tuple[Mask, Callable[[int], tuple[str, object]]]] = []
+        self.notices: list[tuple[str, object]] = []
+        """The message and the subject of each."""
         self._columns: dict[str, pa.Array] = {}
         self._units: dict[str, np.ndarray] = {}
         self._check_widths()
@@ -72,12 +68,6 @@ class TableConverter:
             for index in np.flatnonzero(self._is_invalid).tolist()
         ]
 
-    def report_notices(self, notices: Notices) -> None:
-        for mask, describe in self._notices:
-            if mask.any():
-                message, subject = describe(int(mask.argmax()))
-                notices.report_once(f"{self._source_name}: {message}", subject)
-
     def create_rows(self) -> Rows:
         """Return the valid rows."""
         mask = ~(self._is_omitted | self._is_invalid)
@@ -93,7 +83,7 @@ class TableConverter:
 
     @cached_property
     def _is_invalid(self) -> Mask:
-        return np.asarray(np.any([problem.mask for problem in self._problems], axis=0) & ~self._is_omitted)
+        return np.asarray(np.any([mask for mask, _ in self._problems], axis=0) & ~self._is_omitted)
 
     @cached_property
     def _roles(self) -> dict[str, Role]:
@@ -109,7 +99,7 @@ class TableConverter:
         return self._records.get_column(self._layout.names.index(name))
 
     def _explain_record(self, index: int) -> SchemaError:
-        return next(problem for problem in self._problems if problem.mask[index]).explain(index)
+        return next(explain(index) for mask, explain in self._problems if mask[index])
 
     def _add_cell_problem(
         self, mask: Mask, name: str, cells: pa.Array, explain: Callable[[str], SchemaError], *settings: str
@@ -119,7 +109,7 @@ class TableConverter:
             text = cell.replace("\0", " ")[:80]
             return SchemaError(f", column {name!r}: {text!r} {error.cause}", *error.settings, *settings)
 
-        self._problems.append(_Problem(mask, explain_record))
+        self._problems.append((mask, explain_record))
 
     def _add_line_problem(self, mask: Mask, cause: str, *settings: str) -> None:
         """The settings include the one that skips the line."""
@@ -130,7 +120,7 @@ class TableConverter:
             details = cause.format(width=self._records.widths[index])
             return SchemaError(f": {text[:80]!r} {details}", *settings, *[skip] * (len(text) < 200))
 
-        self._problems.append(_Problem(mask, explain_record))
+        self._problems.append((mask, explain_record))
 
     def _check_widths(self) -> None:
         """A row may lack the last columns if they have no title, and may have further empty cells."""
@@ -150,16 +140,17 @@ class TableConverter:
         name, *clock_names = names = [str(layout.time_column), *(layout.clock_columns or ())]
         zones = self._get_cells(layout.zone_column) if layout.zone_column else None
         dates, notation = self._get_cells(name), self._get_time_notation(names)
-        cells = times.join_time_cells(dates, list(map(self._get_cells, clock_names)), zones)
+        cells = times.join_time_cells(
+            dates, list(map(self._get_cells, clock_names)), zones, layout.clock_width
+        )
         values = times.parse_times(cells, notation)
         is_placeholder = times.mark_placeholders(dates, values, layout)
         self._is_omitted |= is_placeholder
         self._has_data |= np.isfinite(values)
         message = "rows with a placeholder time, such as {!r}, are not used"
-        self._notices.append((is_placeholder, lambda index: (message.format(dates[index].as_py()), message)))
-        self._add_cell_problem(
-            np.isnan(values), name, cells, partial(times.explain_invalid_time, notation=notation)
-        )
+        self.notices += [(message.format(c), message) for c in dates.filter(is_placeholder)[:1].tolist()]
+        explain = partial(times.explain_invalid_time, notation=notation)
+        self._add_cell_problem(np.isnan(values), name, cells, explain)
         return values
 
     def _convert_column(self, name: str, role: Role) -> None:
@@ -178,10 +169,8 @@ class TableConverter:
             self._convert_numbers(name, cells, is_series=role is not Role.NUMBER)
 
     def _convert_numbers(self, name: str, cells: pa.Array, is_series: bool) -> None:
-        layout = self._layout
-        values, is_invalid, units = numbers.parse_numbers(
-            cells, layout.decimal, layout.delimiter, self._schema.missing
-        )
+        layout, missing = self._layout, self._schema.missing
+        values, is_invalid, units = numbers.parse_numbers(cells, layout.decimal, layout.delimiter, missing)
         if not is_series and units is not None:
             is_invalid = is_invalid | ((units != "") & (values != 0))
         elif is_series:
@@ -192,8 +181,8 @@ class TableConverter:
                 self._units[name] = np.where(np.abs(values) > 0, names, np.array(None))
             if is_invalid.any():
                 is_word = is_invalid & (match_cells(cells, r"^\P{Nd}*$") | bool(layout.has_text_values))
-                message = f"column {name!r} has text such as {{!r}}, and only its numbers are used"
-                self._notices.append((is_word, lambda i: (message.format(cells[i].as_py()[:80]), message)))
+                message = f"column {name!r} has text such as {{!r:.80}}, and only its numbers are used"
+                self.notices += [(message.format(c), message) for c in cells.filter(is_word)[:1].tolist()]
                 is_invalid = is_invalid & ~is_word
         self._has_data |= np.isfinite(values) & (self._times is None)
         self._columns[name] = pa.array(values)
@@ -207,11 +196,8 @@ class TableConverter:
         other_role = format_setting(f"columns.{name}", Role.IGNORE if is_series else Role.TEXT)
         if quantity and not readings:
             return SchemaError(f"does not have the decimal mark {decimal!r} of the other numbers", other_role)
-        return SchemaError(
-            "is not a finite number; correct it, or leave the cell empty",
-            format_setting("missing", [*self._schema.missing, cell[:200]]),
-            other_role,
-        )
+        missing = format_setting("missing", [*self._schema.missing, cell[:200]])
+        return SchemaError("is not a finite number; correct it, or leave the cell empty", missing, other_role)
 
     def _check_quotes(self) -> None:
         """Refuse a record of several lines if a stray quote may have joined separate rows."""
@@ -226,6 +212,7 @@ class TableConverter:
                 rows = [[cells[i].strip() for i in indices] for cells in lines]
                 valid_count = sum(all(is_data(c) or numbers.is_missing(c) for c in row) for row in rows)
                 are_rows[index] = all(any(map(is_data, row)) for row in rows) and 2 * valid_count > len(rows)
+                are_rows[index] |= delimiter == "\t" and "\t" in text  # A cell rarely has a tab.
         cause = 'has a quoted cell with no closing quote in its line. Write a quote in a quoted cell as ""'
         self._add_line_problem(are_rows, cause, format_setting("has_multiline_cells", True))
         self._add_line_problem(is_stray, cause)
@@ -236,7 +223,7 @@ class TableConverter:
         texts = self._records.texts
         if not (is_comment := match_cells(texts, headers.COMMENT)).any():
             return
-        may_be_row = is_comment & ~np.any([problem.mask for problem in self._problems], axis=0)
+        may_be_row = is_comment & ~np.any([mask for mask, _ in self._problems], axis=0)
         is_quoted = match_cells(texts, r'^\s*"')
         is_row = may_be_row & (self._records.count_filled_cells(len(self._titles) > 1) > 0)
         has_comments = self._schema.has_comments
@@ -272,7 +259,7 @@ class TableConverter:
         is_ambiguous[mask] = is_label & (summary_rows is None)
         self._is_omitted |= is_summary
         for label in pc.unique(labels.filter(is_summary[mask])).to_pylist():
-            self._notices.append((is_summary, partial(_describe_summary, label)))
+            self.notices.append((f"the summary row {label!r} is skipped", label))
         settings = (format_setting("summary_rows", value) for value in ("skip", "keep"))
         self._add_line_problem(is_ambiguous, "is either a summary or a category", *settings)
 
@@ -281,10 +268,6 @@ def is_data(cell: str) -> bool:
     return numbers.is_number(cell) or is_date(cell)
 
 
-def create_decimal_error(location: str = "", error_type: type[SchemaError] = SchemaError) -> SchemaError:
+def create_decimal_error() -> SchemaError:
     cause = "may have a decimal mark or a thousands separator, so pass --decimal-mark point or comma"
-    return error_type(location + cause, *(format_setting("decimal", mark) for mark in numbers.DECIMAL_MARKS))
-
-
-def _describe_summary(label: str, index: int) -> tuple[str, object]:
-    return f"the summary row {label!r} is skipped", label
+    return SchemaError(cause, *(format_setting("decimal", mark) for mark in numbers.DECIMAL_MARKS))

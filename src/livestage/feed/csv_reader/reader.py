@@ -92,7 +92,7 @@ class CsvReader:
         head = "\n".join([*lines, "" if len(lines) > max_line_count else rest])
         heads, starts = {}, []
         for delimiter in dict.fromkeys(layout.delimiter or "," for layout in self._layouts):
-            records = split_records(self._source_name, head, delimiter).records
+            records, _ = split_records(self._source_name, head, delimiter)
             heads[delimiter] = records[~headers.mark_fillers(records, delimiter, self._schema.skip_lines)]
         for layout in self._layouts:
             if start := self._find_start(layout, heads[layout.delimiter or ","], is_complete):
@@ -132,15 +132,15 @@ class CsvReader:
             if is_line_valid and normalize_titles(tuple(records.get_cells(candidate))) == layout.names:
                 index = candidate
                 break
-        has_header, default_titles = index < len(records), layout.header
+        has_header = index < len(records)
         if index and self._should_check_titles and not (layout.header_line and has_header):
             converter = TableConverter(
-                self._source_name, self._schema, layout, default_titles, records[:index]
+                self._source_name, self._schema, layout, layout.header, records[:index]
             )
             if (is_row := converter.mark_data_rows()).any():
                 is_header_absent = is_complete or self._max_header_line <= records.line_numbers[-1]
                 is_first = is_row[~match_cells(records.texts[:index], headers.COMMENT) | is_row][0]
-                return (0, default_titles) if is_first and is_header_absent else None
+                return (0, layout.header) if is_first and is_header_absent else None
         if not has_header:
             return None
         line_count = int(records.line_numbers[index]) + records.get_text(index).count("\n")
@@ -175,5 +175,6 @@ class CsvReader:
                 f"{self._source_name}: {len(rejected)} invalid rows are skipped, the first in line "
                 f"{rejected[0].line_number}: {rejected[0].cause}"
             )
-        converter.report_notices(self._notices)
+        for message, subject in converter.notices:
+            self._notices.report_once(f"{self._source_name}: {message}", subject)
         return converter.create_rows()

@@ -16,7 +16,7 @@ from livestage.feed.csv_reader.dates import DATE_ORDERS, MIDNIGHT, TIME_RANGE, p
 from livestage.feed.csv_reader.numbers import is_missing, parse_numbers
 from livestage.feed.csv_reader.records import Mask, match_cells, to_numpy
 from livestage.feed.csv_reader.zones import find_minute_count, find_zone, is_ambiguous_zone
-from livestage.feed.schema import INDEX_FORMAT, Layout, SchemaError, format_setting
+from livestage.feed.schema import DATE_FORMATS, INDEX_FORMAT, Layout, SchemaError, format_setting
 
 FloatArray = NDArray[np.float64]
 
@@ -30,7 +30,6 @@ PLACEHOLDER = r"^(0+(\.0*)?|-1|9{10,}|253402300799(999|000)?|0000-00-00.*)$"
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _ISO_TIME = r"^\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d{1,6})?)?)?$"
-_DATE_FORMATS = ("date", *DATE_ORDERS)
 
 
 class TimeNotation(NamedTuple):
@@ -40,12 +39,16 @@ class TimeNotation(NamedTuple):
     ambiguous_zone: str | None = None
 
 
-def join_time_cells(dates: pa.Array, clocks: Sequence[pa.Array], zones: pa.Array | None) -> pa.Array:
+def join_time_cells(
+    dates: pa.Array, clocks: Sequence[pa.Array], zones: pa.Array | None, clock_width: int | None = None
+) -> pa.Array:
     """Return one cell for each row. A date with a clock time other than midnight keeps it."""
     if clocks:
         days = pc.replace_substring_regex(dates, MIDNIGHT.pattern, "")
-        # A number such as 0930 may have lost its leading zero.
-        clock = pc.replace_substring_regex(clocks[0], r"^(\d{3}|\d{5})$", r"0\1")
+        padded = pc.utf8_lpad(clocks[0], clock_width or 0, "0")
+        clock = pc.if_else(match_cells(clocks[0], r"^\d+$"), padded, clocks[0])
+        # Without a width, only a number such as 930 shows that it has lost a zero.
+        clock = pc.replace_substring_regex(clock, r"^(\d{3}|\d{5})$", r"0\1")
         joined = pc.binary_join_element_wise(days, clock, *clocks[1:], " ")
         dates = pc.if_else(match_cells(days, ":|^$") | match_cells(clock, "^$"), dates, joined)
     if zones is not None:
@@ -56,10 +59,8 @@ def join_time_cells(dates: pa.Array, clocks: Sequence[pa.Array], zones: pa.Array
 
 def parse_times(cells: pa.Array, notation: TimeNotation) -> FloatArray:
     """Return Unix times or indices. A cell is NaN if no format fits it, or if two give different times."""
-    encoded = cells.dictionary_encode()
-    readings = [
-        _parse_format(encoded.dictionary, item, notation) for item in notation.layout.time_formats or ()
-    ]
+    encoded, formats = cells.dictionary_encode(), notation.layout.time_formats or ()
+    readings = [_parse_format(encoded.dictionary, item, notation) for item in formats]
     earliest, latest = np.fmin.reduce(readings), np.fmax.reduce(readings)
     return np.asarray(np.where(earliest == latest, earliest, np.nan)[to_numpy(encoded.indices)])
 
@@ -76,22 +77,16 @@ def explain_invalid_time(cell: str, notation: TimeNotation) -> SchemaError:
     formats = list(notation.layout.time_formats or ())
     for time_format in formats:
         try:
-            if time_format in _DATE_FORMATS or "%" in time_format:
+            if time_format in DATE_FORMATS or "%" in time_format:
                 _parse_text(cell, time_format, notation)
         except SchemaError as error:
             return error
     if is_missing(cell):
         return SchemaError("is empty")
-    others = [item for item in ("date", "unix", "spreadsheet") if item not in formats]
+    others = [f for f in ("date", "unix", "spreadsheet") if {f, INDEX_FORMAT}.isdisjoint(formats)]
     fitting = [item for item in others if np.isfinite(_parse_format(pa.array([cell]), item, notation)[0])]
-    return SchemaError(
-        f"is not a valid time of the time_formats {formats}",
-        *(
-            format_setting("time_formats", [*formats, item])
-            for item in fitting
-            if INDEX_FORMAT not in formats
-        ),
-    )
+    settings = (format_setting("time_formats", [*formats, item]) for item in fitting)
+    return SchemaError(f"is not a valid time of the time_formats {formats}", *settings)
 
 
 def _parse_format(cells: pa.Array, time_format: str, notation: TimeNotation) -> FloatArray:
@@ -102,7 +97,7 @@ def _parse_format(cells: pa.Array, time_format: str, notation: TimeNotation) -> 
         times = convert_numbers(numbers.values)
         return times if numbers.units is None else np.where(numbers.units == "", times, np.nan)
     times, is_iso = np.full(len(cells), np.nan), np.zeros(len(cells), bool)
-    if time_format in _DATE_FORMATS and notation.zone == "UTC":
+    if time_format in DATE_FORMATS and notation.zone == "UTC":
         try:
             plain = pc.utf8_rtrim(cells, "Z")
             is_iso = match_cells(plain, _ISO_TIME)
@@ -123,7 +118,7 @@ def _parse_format(cells: pa.Array, time_format: str, notation: TimeNotation) -> 
 def _parse_text(cell: str, time_format: str, notation: TimeNotation) -> float:
     """Return NaN if `cell` lacks the format. Raise `SchemaError` if a key can give it a time."""
     cell, _, row_zone = cell.partition("\0")
-    if time_format in _DATE_FORMATS and (match := TIME_RANGE.fullmatch(cell)):
+    if time_format in DATE_FORMATS and (match := TIME_RANGE.fullmatch(cell)):
         if notation.layout.has_time_ranges is None:
             settings = (format_setting("has_time_ranges", value) for value in (True, False))
             raise SchemaError("may end with a time range or a UTC offset", *settings)
@@ -218,9 +213,8 @@ def _convert_week_numbers(numbers: FloatArray) -> FloatArray:
     days = years.astype("datetime64[D]").astype(np.int64) + 3
     mondays = days - (days - 4) % 7 + 7 * (numbers % 100 - 1)
     thursdays = np.where(is_valid, mondays + 3, 0).astype("datetime64[D]")
-    return np.where(
-        is_valid & (thursdays.astype("datetime64[Y]") == years), mondays * SECONDS_PER_DAY, np.nan
-    )
+    is_valid &= thursdays.astype("datetime64[Y]") == years
+    return np.where(is_valid, mondays * SECONDS_PER_DAY, np.nan)
 
 
 NUMERIC_FORMATS: dict[str, Callable[[FloatArray], FloatArray]] = {

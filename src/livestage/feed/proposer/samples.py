@@ -88,10 +88,11 @@ class LayoutSample:
             self._cells[name] = pc.if_else(is_empty, "", cells)
         return self._cells[name]
 
-    def list_columns(self, name: str) -> list[pa.Array]:
-        """Return `get_cells` for each table."""
+    def list_columns(self, name: str, omitted: tuple[str, ...] = ()) -> list[pa.Array]:
+        """Return `get_cells` for each table. It is empty if the file's name starts with `omitted`."""
         offsets = itertools.accumulate((len(item.table.records) for item in self.tables), initial=0)
-        return [self.get_cells(name)[start:stop] for start, stop in itertools.pairwise(offsets)]
+        counts = (0 if t.file.name.startswith(omitted) else len(t.table.records) for t in self.tables)
+        return list(map(self.get_cells(name).slice, offsets, counts))
 
     def list_probes(self, name: str) -> list[str]:
         """Return distinct cells from all over the column, in their order, without labels of summaries."""
@@ -164,7 +165,9 @@ class Sampler:
         for index, file in enumerate(files):
             size = max(remaining_bytes // (len(files) - index), MIN_FILE_SAMPLE_BYTES)
             data = file.read_start(size + 1)
-            while size < MAX_HEAD_BYTES and len(data) > size and _count_lines(data) < headers.MAX_TITLE_LINES:
+            while size < min(len(data), MAX_HEAD_BYTES):
+                if max(data.count(b"\n"), data.count(b"\r")) >= headers.MAX_TITLE_LINES:
+                    break
                 data = file.read_start((size := 4 * size) + 1)
             for table in self._read_tables(file, data, file.is_complete and len(data) <= size):
                 key = table.table.layout.delimiter, table.table.layout.names
@@ -206,12 +209,9 @@ class Sampler:
         )
 
     def _add_layout(self, source_name: str, header: FoundHeader) -> None:
-        schema = self.schema
-        layout = Layout(
-            header=header.titles,
-            delimiter=None if schema.delimiter else header.delimiter,
-            header_line=header.line_number if header.is_line_needed else None,
-        )
+        schema, line = self.schema, header.line_number if header.is_line_needed else None
+        delimiter = None if schema.delimiter else header.delimiter
+        layout = Layout(header=header.titles, delimiter=delimiter, header_line=line)
         if repeated := [name for name, count in Counter(layout.names).items() if count > 1]:
             raise SchemaError(
                 f"{source_name}: the header repeats the columns {repeated}; give them names that differ in a "
@@ -248,7 +248,3 @@ class Sampler:
         if not schema.layouts:
             names = ", ".join(file.name for file, _, _ in self.unread_files[:3])
             raise SampleTooSmallError(f"{names or 'the source'} has no data rows")
-
-
-def _count_lines(data: bytes) -> int:
-    return max(data.count(b"\n"), data.count(b"\r"))

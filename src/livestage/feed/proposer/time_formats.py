@@ -3,10 +3,10 @@
 import itertools
 import re
 from collections.abc import Callable, Sequence
+from datetime import datetime
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from msgspec import structs
 
 from livestage.feed.csv_reader import dates, times
@@ -53,24 +53,20 @@ def propose_date_formats(
         return (order,)
     distinct = pa.concat_arrays(columns).unique()
     _check_day_first(distinct.filter(match_cells(distinct, r"^\d\d[-. ]+[A-Za-z]")).to_pylist(), locate)
+    cells, readings = list_date_readings(distinct)
+    if differing := [cell for cell, *days in zip(cells, *readings.values(), strict=True) if len({*days}) > 1]:
+        cause = locate(differing[-1]) + "is a date whose order of day and month is ambiguous"
+        raise times.create_order_error(cause, list(readings), SampleTooSmallError)
+    return (*readings,) if len(readings) == 1 else ("date",)
+
+
+def list_date_readings(distinct: pa.Array) -> tuple[list[str], dict[str, list[datetime | None]]]:
+    """Return a cell for each day such as 01/02/24, and the days in each order that fits the most of them."""
     cells = distinct.filter(match_cells(distinct, r"^(\d\d?[-/.] ?){2}\d")).to_pylist()
     days = {re.split(r"(?<=\d\d)\.?[T,]|(?<=\d\d) |(?<=\d{4})\.", cell)[0]: cell for cell in reversed(cells)}
-    readings: dict[str, list[object]] = {
-        item: [dates.parse_date(day, item) for day in days] for item in dates.DATE_ORDERS
-    }
-    counts = {item: sum(map(bool, parsed)) for item, parsed in readings.items()}
-    orders = [item for item, count in counts.items() if count == max(counts.values())]
-    if differing := [day for i, day in enumerate(days) if len({readings[item][i] for item in orders}) > 1]:
-        cause = locate(days[differing[-1]]) + "is a date whose order of day and month is ambiguous"
-        raise times.create_order_error(cause, orders, SampleTooSmallError)
-    # Read in the order of another file, the days 1 to 12 of a month are one day in each month.
-    for column in columns if len(orders) == 1 else ():
-        texts = pc.replace_substring_regex(column, r"(\d)[ T,].*", r"\1").unique().to_pylist()
-        parts = [time[0] for day in texts if day in days and (time := dates.parse_date(day, orders[0]))]
-        if len(parts) > 1 and len({(item.year, item.day) for item in parts}) == 1 and parts[0].day <= 12:
-            cause = locate(select_probes(column)[0]) + "may have another order than the other files' dates"
-            raise SampleTooSmallError(f"{cause}. If so, convert it", format_setting("date_order", orders[0]))
-    return (orders[0] if len(orders) == 1 else "date",)
+    readings = {o: [(dates.parse_date(day, o) or [None])[0] for day in days] for o in dates.DATE_ORDERS}
+    min_count = min(items.count(None) for items in readings.values())
+    return [*days.values()], {key: items for key, items in readings.items() if items.count(None) == min_count}
 
 
 def detect_time_ranges(cells: pa.Array, locate: Locator) -> bool | None:
@@ -85,9 +81,8 @@ def detect_time_ranges(cells: pa.Array, locate: Locator) -> bool | None:
         return len(lengths) <= len(ends)
     if is_period and len(ends) == 1:
         settings = (format_setting("has_time_ranges", value) for value in (True, False))
-        raise SampleTooSmallError(
-            locate(matches[0][0]) + "may end with a time range or a UTC offset", *settings
-        )
+        cause = locate(matches[0][0]) + "may end with a time range or a UTC offset"
+        raise SampleTooSmallError(cause, *settings)
     return is_period or (len(lengths) == 1 < len(ends) and any(start in ends for start, _ in bounds))
 
 
@@ -98,10 +93,8 @@ def propose_time_formats(
     groups: dict[str, list[pa.Array]] = {}
     for cells in columns:
         if probes := select_probes(cells[:: max(1, len(cells) // 50)]):
-            kinds = [
-                "date" if not is_number(c) else "long" if len(c.split(".")[0]) > 7 else "short"
-                for c in probes
-            ]
+            lengths = (len(cell.split(".")[0]) if is_number(cell) else None for cell in probes)
+            kinds = ["date" if length is None else "long" if length > 7 else "short" for length in lengths]
             groups.setdefault(max(kinds, key=kinds.count), []).append(cells)
     formats = propose_date_formats(groups.pop("date"), order, locate) if "date" in groups else ()
     is_known_date = bool(formats)
@@ -234,6 +227,5 @@ def _check_day_first(cells: Sequence[str], locate: Locator) -> None:
     steps = [b for a, b in changes if a.group(1, 2) == b.group(1, 2) and abs(int(a[3]) - int(b[3])) == 1]
     is_annual = len({date.group(1, 2, 4) for date in matches}) == 1
     if 2 * len(steps) > len(changes) and not is_annual:
-        raise times.create_order_error(
-            locate(steps[0][0]) + "may start with its year or its day", ["ymd", "dmy"]
-        )
+        cause = locate(steps[0][0]) + "may start with its year or its day"
+        raise times.create_order_error(cause, ["ymd", "dmy"])
