@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from livestage.coordinator.members import DrainKind, Member
-from livestage.coordinator.placement.planner import plan_assignments
+from livestage.coordinator.placement.reconciler import plan_assignments
 from livestage.coordinator.placement.roster import Roster, Server
 from livestage.protocol.messages import Role
 

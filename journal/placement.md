@@ -1,5 +1,7 @@
 # Placement and membership changes
 
+The rules that choose servers are now in [the reconciler](reconciler.md). The timings below are those of its predecessor.
+
 ## Problem
 
 A copy costs 12.6 s of a 1 Gbps link, and a catch-up after a 12 s link drop costs an eighth of that.

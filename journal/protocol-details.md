@@ -24,6 +24,7 @@
 | view | The part of the leader's state that concerns one worker |
 | witness | Evidence that a transaction took effect: its term and index, with the head and the tail |
 | ticket | A number from the leader that identifies and orders one operator command: the Unix time in microseconds, but above the last stored ticket |
+| effective holder | One whose work reaches commits, and that its peers can dial. Placement counts no others |
 | pin | A lease on an immutable in-memory image of one verified version |
 
 ## State machines
@@ -113,7 +114,11 @@ and every 0.3 s with over 640, which extends the first timeout below by as much.
 | votes more than 0.25 s after the commit | Moved behind the other replicas |
 | is not heard for 1 s; for 3 s | Not live; demoted to learner |
 | is more than `max_lag_steps` and 3 s behind | Demoted, if two other holders are live |
-| delays every commit for 10 s, or keeps one from happening | Joined by a further holder, after which the stage's worst holder is retired |
+| fails every dial by its peers for 3 s | Ineffective: the stage gets a learner, and retires this holder once it has more than its target and a step has committed |
+| reaches no holder of an adjacent stage for the stuck timeout (three steps, at least 4 s) | Ineffective. Its own stage relays its inputs meanwhile |
+| owes a vote for half the stuck timeout, in any generations of an overdue step | Ineffective until it votes. If it also lags, it is demoted, so that it can copy |
+| is one of two that differ in two runs of a step | Ineffective until one is outvoted. From the first run on, adjacent stages avoid it, which reveals their own ties |
+| delays every commit for 10 s | Ineffective until it has been on time for 25 s |
 
 The leader cannot see a broken link between two workers. So a holder probes a source that sends nothing while a tensor is
 awaited. If no answer comes, or the step is overdue, it asks the other members of the
@@ -148,7 +153,8 @@ records up to that step, and runs all shards of the later steps from the logged 
 
 ## Live migration
 
-1. The leader makes a spare a learner, at most one every 0.4 s in a stage with three or more live holders.
+1. The [reconciler](reconciler.md) makes a spare a learner, at most one every 0.4 s in a stage with three or more live holders.
+   As many learners copy at once as the stage has holders. A deferred one keeps its chunks, and also its pin if it has half of them or the head stands still.
    The learner asks holders to pin their verified version: the last three of five or more, and all if those do not answer.
 2. It checks the pinned chunk digests against the commit record and pulls the chunks that it lacks, from
    all sources with that version, into memory and onto its disk. The copy resumes after a dropped link, a
@@ -156,10 +162,14 @@ records up to that step, and runs all shards of the later steps from the logged 
 3. After each round it compares the chunks that changed meanwhile with the step records that it would have
    to replay, and takes whichever catches up sooner.
 4. The leader promotes it near the head, once a holder of each adjacent stage has answered it, or if the stage has fewer
-   than two live holders. After 3 s without such an answer, the stage gets another learner.
+   than two live holders. After 2 s without such an answer, the stage gets another learner.
    The leader retires a leaver between two steps, once two other live holders that are
    not draining have the head and reach the adjacent stages. Until 5 s before its deadline, a leaver stays if it is the last source of a copy or, with
    four or more holders per stage, the third holder.
+
+A learner has one progress clock. After half its timeout, up to 64 workers dial the stage's holders: spares first, each after a sync of its disk.
+After the timeout, 10 s or 2 s while commits wait, the stage gets another learner. After 60 s the learner is removed. If a stage's only holder
+falls silent during a copy, its link is taken to be saturated for 10 s: it starts no step, and the copy gets the longer timeout.
 
 A copy reads from the holders outside the leading replicas where it can. So does an export, which pins two holders a stage. The
 receiver bounds the bytes in flight by the queueing delay that it measures.
@@ -173,6 +183,7 @@ that stage would otherwise be lost, and then ends at the deadline at the latest.
 
 A worker with a large state holds at most three images of it: the settled version, the next one, and one for pins
 or a checkpoint. It serves further pinned versions from disk, unless it is a leading holder from which nobody reads them.
+A further pin, also an export's, is granted only once the older one is on disk.
 With the gradients and buffers, plan for 4 times the
 stage's state in memory, and 5 times if a demoted holder starts a new copy during a pin or a checkpoint.
 

@@ -213,7 +213,7 @@ def test_learner_without_progress_is_replaced_and_reported(simulation: Simulatio
     cluster.network.add_fault(LinkFault(None, names, lambda message: isinstance(message, BulkMessage), 1.0))
     simulation.scheduler.run_for(4)
     call_method(simulation, "drain_workers", [leaver.name], 60.0, False)
-    wait_until(simulation, lambda: get_worker_status(simulation, spares[0]).problem, 70)
+    wait_until(simulation, lambda: "no progress" in str(get_worker_status(simulation, spares[0]).problem), 70)
     assert get_worker_status(simulation, spares[0]).role is Role.SPARE
     cluster.start_node(spares[1])
     wait_until(simulation, lambda: spares[1] in cluster.get_holders(0), 10)

@@ -9,7 +9,8 @@ from livestage.coordinator.placement.promotion import (
     demote_holders,
     promote_learners,
 )
-from livestage.coordinator.placement.retirement import finish_retirements, retire_leavers, trim_surplus
+from livestage.coordinator.placement.reconciler import list_surplus
+from livestage.coordinator.placement.retirement import finish_retirements, retire_leavers, retire_surplus
 from livestage.coordinator.placement.roster import Roster, Server
 from livestage.protocol.messages import Role
 from tests.coordinator.rosters import FLOOR, HEAD, create_holder, create_holders, create_roster, create_server
@@ -28,6 +29,10 @@ def confirm_roster(roster: Roster, servers: list[Server]) -> None:
 def release_servers(roster: Roster, is_step_running: bool = False) -> None:
     retire_leavers(roster, is_step_running)
     confirm_roster(roster, list(roster.servers.values()))
+
+
+def trim_surplus(roster: Roster) -> None:
+    retire_surplus(roster, list(list_surplus(roster)))
 
 
 def create_learner(stage: int = 0, **fields: Any) -> Server:

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from livestage.coordinator.members import DrainKind
-from livestage.coordinator.placement.planner import plan_assignments
+from livestage.coordinator.placement.reconciler import plan_assignments
 from livestage.coordinator.placement.retirement import retire_leavers
 from livestage.coordinator.placement.roster import Roster, Server
 from livestage.coordinator.placement.shard_layout import (

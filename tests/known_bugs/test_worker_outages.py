@@ -7,7 +7,7 @@ import pytest
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
-from tests.simulation.test_worker_outages import LONG_COPIES, cut_links
+from tests.simulation.test_worker_outages import LONG_COPIES
 
 
 @pytest.mark.xfail(
@@ -44,14 +44,12 @@ def test_one_holder_returns_after_a_stage_crash() -> None:
         assert_commits_resume(simulation, fault_time)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a sharded step's record has no inputs to relay"
-)
-def test_cut_stage_boundary_with_shards_and_one_spare() -> None:
-    """With two computations per shard, the fifth server would start as a third holder."""
-    settings = Settings(server_count=5, holders_per_stage=2, data_parallel_size=2, computations_per_shard=1)
-    with create_simulation(settings=settings) as simulation:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a holder does not dial its stage's learners")
+def test_crash_just_after_the_survivor_became_undialable() -> None:
+    with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
-        cut_links(simulation, cluster.get_holders(0), cluster.get_holders(1))
+        survivor, other = cluster.get_holders(0)
+        cluster.network.undialable_names.add(survivor.name)
+        cluster.kill_node(other)
         assert_commits_resume(simulation)

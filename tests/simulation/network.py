@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from livestage.protocol.messages import BulkMessage, Message
+from livestage.protocol.messages import BulkMessage, Message, PinRelease
 from tests.simulation.scheduler import Scheduler, format_value
 
 if TYPE_CHECKING:
@@ -39,6 +39,13 @@ class LinkFault:
     is_holding: bool = False
     """Keep the messages and deliver them when the fault ends, as TCP does after a short link drop."""
     transform: Callable[[Message], Message] | None = None
+
+    def applies_to(self, sender: "Node", receiver: "Node", message: Message) -> bool:
+        return (
+            (self.senders is None or sender.name in self.senders)
+            and (self.receivers is None or receiver.name in self.receivers)
+            and (self.matches is None or self.matches(message))
+        )
 
 
 def _list_message_types(base: type[Message]) -> list[type[Message]]:
@@ -79,6 +86,16 @@ class Network:
         for fault in list(self._faults):
             self.remove_fault(fault)
 
+    def can_dial(self, sender: "Node", receiver: "Node") -> bool:
+        """Return whether a handshake ends. Only a fault that stops all bulk traffic of a link prevents it."""
+        is_blocked = any(
+            (fault.is_holding or fault.loss_probability == 1.0) and fault.applies_to(*ends, PinRelease())
+            for fault in self._faults
+            for ends in ((sender, receiver), (receiver, sender))
+        )
+        is_listening = receiver.process is not None and receiver.process.is_running
+        return is_listening and not (is_blocked or receiver.name in self.undialable_names)
+
     def send(self, sender: "Node", peer: str, message: Message) -> None:
         if observer := self.observers.get(type(message)):
             observer(sender, peer, message)
@@ -112,11 +129,7 @@ class Network:
     def _apply_faults(self, sender: "Node", receiver: "Node", message: Message) -> None:
         draw, delay_s = self._random.random, 0.0
         for fault, held in self._faults.items():
-            if (
-                (fault.senders is not None and sender.name not in fault.senders)
-                or (fault.receivers is not None and receiver.name not in fault.receivers)
-                or (fault.matches is not None and not fault.matches(message))
-            ):
+            if not fault.applies_to(sender, receiver, message):
                 continue
             if fault.is_holding:
                 held.append((sender, receiver, message))

@@ -14,6 +14,7 @@ from tests.simulation.scheduler import ProcessKilled, Scheduler
 
 THREAD_SWITCH_S = 0.0001
 DISK_BYTES_PER_S = 20e6
+DIAL_TIMEOUT_S = 1.0
 SLOWDOWN_POLL_S = 1.0
 """No function takes longer than this without a slowdown."""
 
@@ -110,6 +111,12 @@ class Process:
 
     def set_address(self, peer: str, address: str) -> None:
         self.reachable_peers.add(peer)
+
+    def dial_peer(self, peer: str, address: str, on_result: Callable[[bool], None]) -> None:
+        node, receiver = self.node, self.node.network.nodes[peer]
+        is_reached = node.network.can_dial(node, receiver)
+        delay_s = 6 * (node.latency_s + receiver.latency_s) if is_reached else DIAL_TIMEOUT_S
+        self.call_later(delay_s, on_result, is_reached)
 
     def set_revoked(self, names: Sequence[str]) -> None:
         self.revoked = frozenset(names)

@@ -20,13 +20,7 @@ from tests.simulation.test_worker_outages import TWO_SPARES, convert_to_spares, 
         (1, 15, 200),
         (2, 2, 200),
         (2, 15, None),
-        pytest.param(
-            2,
-            15,
-            200,
-            id="reclaimed_stage",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="stage 1 takes the learner"),
-        ),
+        pytest.param(2, 15, 200, id="reclaimed_stage"),
     ],
 )
 def test_paused_survivor_keeps_its_learner(

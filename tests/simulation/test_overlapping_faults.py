@@ -108,3 +108,7 @@ def test_sharded_stage_with_one_working_holder_takes_a_server_at_its_first_reque
 def test_step_after_a_repaired_one_avoids_the_slow_holder() -> None:
     """One holder has a full disk. Another, of a sharded stage, is 1,000 times as slow as usual."""
     assert run_seed(1981054).violation is None
+
+
+def test_two_faults_during_frequent_updates() -> None:
+    assert run_seed(7300041, profile="two_faults").violation is None

@@ -1,6 +1,7 @@
 """P4: a planned change stalls training for at most 5 s, and its copy ends."""
 
 import contextlib
+import statistics
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
@@ -16,7 +17,7 @@ from tests.simulation import node as node_module
 from tests.simulation.executor import ModelShape
 from tests.simulation.node import Node
 from tests.simulation.settings import ONE_STAGE, SLOW_COPIES, Settings
-from tests.simulation.simulation import Simulation, create_simulation
+from tests.simulation.simulation import STALL_LIMIT_S, Simulation, create_simulation
 
 STATE_BYTES = SLOW_COPIES.shape.state_bytes
 
@@ -194,3 +195,39 @@ def test_checkpoint_ends_although_pins_keep_arriving(is_member: bool) -> None:
             holder.receive(peer, PinRelease())
             simulation.scheduler.run_for(3)
         assert checkpointer.versions[-1] > first_head
+
+
+def assert_drain_within_three_long_steps(copy_s: float) -> None:
+    """A step takes 25 s. The notice of 60 s arrives 2 s before a commit."""
+    with create_job_with_long_steps(step_time_s=25) as simulation:
+        cluster = simulation.cluster
+        for _ in range(2):  # The leader needs some samples of the new step time.
+            simulation.service_times_s.clear()
+            simulation.wait_until(lambda: len(simulation.service_times_s) >= 5, 200, "scenario", "5 steps")
+        normal_step_s = statistics.median(simulation.service_times_s)
+        simulation.service_times_s.clear()
+        for node in cluster.workers if copy_s else ():
+            if simulation.history.members[node.name].stage is None:
+                node.ingress.bytes_per_s = simulation.settings.shape.state_bytes / copy_s
+        simulation.scheduler.run_for(23)
+        leavers = cluster.get_holders(0)[:1]
+        simulation.operator.drain_workers([leavers[0].name], 60)
+        assert simulation.scheduler.run_until(lambda: are_released(simulation, leavers), 80)
+        simulation.scheduler.run_for(4 * normal_step_s)
+        stall_s = max(simulation.service_times_s) - normal_step_s
+        assert stall_s <= STALL_LIMIT_S, f"a step took {stall_s:.1f} s more than {normal_step_s:.1f} s"
+
+
+def test_drain_with_a_notice_of_under_three_steps() -> None:
+    assert_drain_within_three_long_steps(copy_s=0)
+
+
+def test_export_during_a_copy_with_slow_disks() -> None:
+    with create_stage_with_slow_checkpoints(server_count=3) as simulation:
+        normal_step_s = measure_normal_step(simulation)
+        simulation.scheduler.run_for(4)
+        simulation.operator.drain_workers([simulation.cluster.get_holders(0)[0].name], 600)
+        simulation.scheduler.run_for(3)
+        simulation.start_export()
+        simulation.scheduler.run_for(40)
+        assert_no_stall(simulation, normal_step_s)

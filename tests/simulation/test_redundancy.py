@@ -11,6 +11,7 @@ from livestage.storage.step_records import decode_step_record, encode_step_recor
 from livestage.storage.worker_disk import get_record_path
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
+from tests.simulation.profiles import run_seed
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
@@ -115,3 +116,7 @@ def test_learner_stops_asking_crashed_holders_for_step_records() -> None:
         simulation.wait_until(
             lambda: returning in simulation.get_running_holders(0), 8, "test", "a promotion"
         )
+
+
+def test_nine_workers_return_to_a_stage_with_two_holders() -> None:
+    assert run_seed(3990265).violation is None

@@ -92,14 +92,9 @@ def test_survivor_with_a_slow_link_serves_many_sharded_neighbors() -> None:
     assert run_seed(3520423).violation is None
 
 
-SHARD_STREAMS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="every stream of a sharded step shares the link with the copy"
-)
-
-
 @pytest.mark.parametrize(
     ("shard_count", "activation_bytes"),
-    [(1, 12_800), pytest.param(4, 36_000, marks=SHARD_STREAMS)],
+    [(1, 12_800), (4, 36_000)],
 )
 def test_survivor_with_a_slow_link_copies_in_time_between_wide_stages(
     shard_count: int, activation_bytes: int

@@ -4,7 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from livestage.coordinator.leader import fleet, membership
+from livestage.coordinator.leader import fleet
+from livestage.coordinator.placement import reconciler
 from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.protocol.health import ConditionKind
@@ -91,7 +92,7 @@ def place_workers(patch: pytest.MonkeyPatch, stages: dict[str, int]) -> None:
         spares = (name for name, server in roster.servers.items() if server.member.stage is None)
         return {name: stages[name] for name in spares if name in stages}
 
-    patch.setattr(membership, "plan_assignments", plan_assignments)
+    patch.setattr(reconciler, "plan_assignments", plan_assignments)
 
 
 def test_stage_gets_a_holder_of_another_stage_if_the_only_spare_shares_its_host() -> None:

@@ -57,18 +57,21 @@ def test_crash_with_three_spares_that_start_no_copy(fault: str) -> None:
     "settings",
     [
         pytest.param(replace(TWO_SPARES, server_count=11), id="six"),
-        pytest.param(
-            replace(LONG_COPIES, server_count=13),
-            id="eight",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="spares are tried in series"),
-        ),
+        pytest.param(replace(LONG_COPIES, server_count=13), id="eight"),
+        pytest.param(replace(LONG_COPIES, server_count=25), id="twenty"),
     ],
 )
-def test_crash_with_many_unreachable_spares(settings: Settings) -> None:
+@pytest.mark.parametrize("fault", ["cut_links", "hung_disk"])
+def test_crash_with_many_unreachable_spares(settings: Settings, fault: str) -> None:
     with create_simulation(settings=settings) as simulation:
         cluster = simulation.cluster
         simulation.warm_up()
-        cut_links(simulation, sorted(list_spares(simulation), key=lambda n: n.name)[:-1], cluster.workers)
+        faulty_spares = sorted(list_spares(simulation), key=lambda node: node.name)[:-1]
+        if fault == "cut_links":
+            cut_links(simulation, faulty_spares, cluster.workers)
+        else:
+            for node in faulty_spares:
+                node.disk_slowdown = 1e6
         cluster.kill_node(cluster.get_holders(0)[0])
         assert_commits_resume(simulation)
 

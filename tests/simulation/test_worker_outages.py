@@ -16,6 +16,7 @@ from tests.simulation import cluster as cluster_module
 from tests.simulation.executor import HashExecutor, ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
+from tests.simulation.profiles import run_seed
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import Simulation, create_simulation
@@ -264,6 +265,19 @@ def test_cut_stage_boundary_with_shards() -> None:
             assert_commits_resume(simulation)
 
 
+@pytest.mark.parametrize("computation_count", [1, 2])
+def test_cut_stage_boundary_with_shards_and_one_spare(computation_count: int) -> None:
+    settings = Settings(
+        server_count=4, holders_per_stage=2, data_parallel_size=2, computations_per_shard=computation_count
+    )
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        cut_links(simulation, cluster.get_holders(0), cluster.get_holders(1))
+        cluster.start_node(cluster.add_worker())
+        assert_commits_resume(simulation)
+
+
 def test_holder_that_needs_relayed_inputs_is_replaced() -> None:
     with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
         cluster, history = simulation.cluster, simulation.history
@@ -324,12 +338,7 @@ def test_reclaimed_stage_takes_the_stateless_learner_of_a_lost_stage(copy_s: flo
         simulation.require_progress("the_return")
 
 
-SERIAL_COPIES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the survivor cannot vote, so two copies of 12 s run in series"
-)
-
-
-@pytest.mark.parametrize("bytes_per_s", [1e6, pytest.param(1e5, marks=SERIAL_COPIES)], ids=["fast", "slow"])
+@pytest.mark.parametrize("bytes_per_s", [1e6, 1e5], ids=["fast", "slow"])
 def test_former_holders_copy_a_survivor_whose_disk_hangs(bytes_per_s: float) -> None:
     settings = replace(TWO_SPARES, checkpoint_interval_steps=1000, link_bytes_per_s=(bytes_per_s,))
     with create_simulation(settings=settings) as simulation:
@@ -341,3 +350,15 @@ def test_former_holders_copy_a_survivor_whose_disk_hangs(bytes_per_s: float) -> 
         survivor.disk_slowdown = 1e9
         cluster.kill_node(other_holder)
         assert_commits_resume(simulation)
+
+
+def test_wrong_results_in_two_stages() -> None:
+    with create_simulation(settings=LONG_COPIES) as simulation:
+        simulation.warm_up()
+        for stage in (0, 1):
+            simulation.cluster.get_holders(stage)[0].has_faulty_processor = True
+        assert_commits_resume(simulation)
+
+
+def test_holder_copies_the_state_if_no_peer_has_its_damaged_record() -> None:
+    assert run_seed(5595175).violation is None

@@ -1,1 +1,1 @@
-"""Sequencer, committer, planner, metadata stores, HTTP API and dashboard."""
+"""Sequencer, committer, reconciler, metadata stores, HTTP API and dashboard."""

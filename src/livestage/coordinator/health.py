@@ -416,6 +416,7 @@ def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:
         message = f"Fewer than the configured {configured_count} holders are live in {names}."
         yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, _get_replacement_advice(facts, reduced))
     yield from _check_hosts(facts)
+    yield from _check_zones(facts)
     if faulty := [worker for worker in facts.workers if worker.is_live and worker.problem]:
         others = f" {len(faulty) - 1} more have a problem." if len(faulty) > 1 else ""
         message = f"{faulty[0].name} has a problem: {faulty[0].problem}.{others}"
@@ -443,3 +444,20 @@ def _check_hosts(facts: ClusterFacts) -> Iterator[Condition]:
     if indexes and len({hosts[w.name] for w in facts.workers if w.role is not Role.RELEASED}) > 1:
         message = f"All holders of {format_stages(indexes)} are on one host."
         yield Condition(Kind.LOW_REDUNDANCY, WARNING, message, "Start or add workers on other hosts.")
+
+
+def _check_zones(facts: ClusterFacts) -> Iterator[Condition]:
+    """Report the stages whose holders share a zone, while another zone has a server for them."""
+    zones = {worker.name: worker.zone for worker in facts.workers}
+    spare_zones = {w.zone for w in facts.workers if w.role is Role.SPARE and w.is_live and not w.is_draining}
+    indexes = [
+        stage.stage
+        for stage in facts.stages
+        if len(stage.holders) > len(set(map(zones.get, stage.holders))) == 1
+        and len(spare_zones.union(zones[name] for name in stage.holders + stage.learners)) > 1
+    ]
+    if indexes:
+        message = f"All holders of {format_stages(indexes)} are in one zone."
+        yield Condition(
+            Kind.LOW_REDUNDANCY, WARNING, message, "Servers of another zone take over by themselves."
+        )

@@ -61,6 +61,9 @@ class Environment(Messenger, Protocol):
     def set_address(self, peer: str, address: str) -> None:
         """Record the `host:port` of `peer`. A peer that has connected to this node needs none."""
 
+    def dial_peer(self, peer: str, address: str, on_result: Callable[[bool], None]) -> None:
+        """Report whether a new connection to `address` reaches `peer`. The connection is then closed."""
+
     def set_revoked(self, names: Sequence[str]) -> None:
         """Close and refuse the connections of these certificate names."""
 

@@ -175,6 +175,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The holders of adjacent stages that have answered since `answered_probe` was requested."""
     failed_witness_position: Position = Position()
     """That of the last witness whose write has ended, if it failed."""
+    dial_results: dict[str, bool] = {}
+    """For each of `View.dial_targets` that was dialed, whether the last attempt succeeded."""
     hash_seed: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
     """The worker's own `PYTHONHASHSEED`, which the upgrade of a job without one records."""
     pending_witness_position: Position = Position()
@@ -228,6 +230,11 @@ class Peer(Struct, frozen=True, array_like=True):
     is_draining: bool = False
 
 
+class DialTarget(Struct, frozen=True, array_like=True):
+    name: str
+    address: str
+
+
 class View(Message, frozen=True, kw_only=True):
     """What concerns one worker of the leader's state, all of it already in the metadata store."""
 
@@ -276,7 +283,9 @@ class View(Message, frozen=True, kw_only=True):
     is_step_slow: bool = False
     """Every holder of the stage is in a slow call of step `head + 1`, so none interrupts it."""
     is_copy_deferred: bool = False
-    """Commits wait for another learner, which gets the whole link of the stage's only holder."""
+    """The learner waits in its stage's copy queue, and keeps its chunks."""
+    is_step_deferred: bool = False
+    """The stage's only holder runs no new step, whose streams would delay the copy that the commit awaits."""
     has_learner_priority: bool = False
     """Steps are delayed so that the stage's learners meet a deadline. Its members serve no export."""
     drain_time_left_s: float | None = None
@@ -290,6 +299,7 @@ class View(Message, frozen=True, kw_only=True):
     probe: ReadinessProbe = ReadinessProbe()
     revocation_tag: bytes = b""
     """That of `revoked`."""
+    dial_targets: tuple[DialTarget, ...] = ()
 
     @property
     def is_holder(self) -> bool:
@@ -395,6 +405,15 @@ class StreamPayload(Message, frozen=True):
     stream: int = MAIN_STREAM
     send_time: float = 0.0
     """On the sender's monotonic clock."""
+
+
+class RelayRequest(Message, frozen=True):
+    """To a holder of the sender's own stage, which answers with its inputs, as payloads from that stage."""
+
+    step: int
+    generation: int
+    counts: tuple[tuple[int, Direction, int], ...]
+    """Each stream and direction, with the payloads that the sender has."""
 
 
 # Between members of one stage, in a sharded step.

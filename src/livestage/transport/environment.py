@@ -137,6 +137,9 @@ class AsyncioEnvironment:
     def set_address(self, peer: str, address: str) -> None:
         self._network.set_address(peer, address)
 
+    def dial_peer(self, peer: str, address: str, on_result: Callable[[bool], None]) -> None:
+        self._network.dial_peer(peer, address, on_result)
+
     def set_revoked(self, names: Sequence[str]) -> None:
         self._network.set_revoked(names)
 

@@ -46,6 +46,7 @@ _FIELD_BOUNDS: dict[tuple[type, str], Bounds] = {
     (StageResult, "forward_output"): Bounds(max_byte_count=MAX_SHARD_COUNT * DIGEST_SIZE),
     (StateDescriptor, "chunk_digests"): Bounds(max_byte_count=32 << 20),
     (messages.CopyProgress, "sources"): _NAMES,
+    (messages.Heartbeat, "dial_results"): _NAMES._replace(max_item_count=1 << 12),
     (messages.Heartbeat, "link_mbps"): Bounds(float_range=(messages.MIN_LINK_MBPS, messages.MAX_MEASUREMENT)),
     (messages.Heartbeat, "transfer_s"): _NAMES._replace(float_range=_SIGNED.float_range),
     (messages.PinResponse, "record_bytes"): Bounds(integer_range=(0, 1 << 36)),

@@ -141,6 +141,10 @@ class Network:
                 for connection in list(link.connections):
                     connection.close()
 
+    def dial_peer(self, peer: str, address: str, on_result: Callable[[bool], None]) -> None:
+        if not self._is_closed:
+            self._start_task(self._test_address(Link(peer, Channel.BULK), address, on_result))
+
     def set_revoked(self, names: Sequence[str]) -> None:
         if self._revoked_names == frozenset(names):
             return
@@ -375,13 +379,32 @@ class Network:
         try:
             tcp_socket = await sockets.connect_socket(address)  # A cached result could be the old host.
             if address == self._addresses[link.peer]:
-                await self._start_handshake(tcp_socket, link, secrets.randbits(63), is_stripe=False).wait()
+                await self._finish_handshake(tcp_socket, link, is_stripe=False)
             else:
                 tcp_socket.close()
         except _DIAL_ERRORS as error:
             self._log_problem("dial_failed", link.peer, f"{address}: {error}")
         finally:
             link.dial_task = None
+
+    async def _test_address(self, link: Link, address: str, on_result: Callable[[bool], None]) -> None:
+        """Both ends close a stripe without a primary connection, so no message is affected."""
+        is_reached = False
+        try:
+            tcp_socket = await sockets.connect_socket(address)
+            state = await self._finish_handshake(tcp_socket, link, is_stripe=True)
+            is_reached = state.hello is not None
+        except _DIAL_ERRORS as error:
+            self._log_problem("dial_failed", link.peer, f"{address}: {error}")
+        self.run_callback(on_result, is_reached)
+
+    async def _finish_handshake(
+        self, tcp_socket: socket.socket, link: Link, *, is_stripe: bool
+    ) -> ConnectionState:
+        state = self._start_handshake(tcp_socket, link, secrets.randbits(63), is_stripe=is_stripe)
+        assert state.handshake_ended is not None
+        await state.handshake_ended.wait()
+        return state
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._loop.create_task(coroutine)
@@ -399,7 +422,7 @@ class Network:
         if link.connections:
             tcp_socket.close()
         else:
-            await self._start_handshake(tcp_socket, link, secrets.randbits(63), is_stripe=False).wait()
+            await self._finish_handshake(tcp_socket, link, is_stripe=False)
 
     async def _dial_stripe(self, link: Link, connection_id: int) -> None:
         try:
@@ -410,15 +433,14 @@ class Network:
 
     def _start_handshake(
         self, tcp_socket: socket.socket, link: Link, connection_id: int, *, is_stripe: bool
-    ) -> asyncio.Event:
+    ) -> ConnectionState:
         sockets.tune_socket(tcp_socket, link.channel)
-        handshake_ended = asyncio.Event()
-        state = ConnectionState(link.peer, link, time.monotonic(), handshake_ended)
+        state = ConnectionState(link.peer, link, time.monotonic(), asyncio.Event())
         state.connection_id, state.is_stripe = connection_id, is_stripe
         with contextlib.suppress(OSError):  # The handshake reports a connection that was reset.
             state.dialed_ip_address = tcp_socket.getpeername()[0]
         self._open_connection(TlsStream(tcp_socket, self._client_context), state).start_handshake()
-        return handshake_ended
+        return state
 
     def _accept_stream(self, stream: TlsStream, host: str) -> None:
         if len(self._unestablished) < MAX_UNESTABLISHED_CONNECTIONS:

@@ -11,7 +11,7 @@ from typing import Any, ClassVar, NamedTuple
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.executors import ExecutorCall, Installations
-from livestage.protocol.messages import Message
+from livestage.protocol.messages import DialTarget, Message
 from livestage.protocol.records import Revision
 from livestage.protocol.revisions import Proposal
 from livestage.protocol.state import StageExecutor
@@ -116,6 +116,11 @@ class SetAddress(NamedTuple):
     address: str
 
 
+class DialPeer(NamedTuple):
+    target: DialTarget
+    on_result: Callable[[bool], None]
+
+
 class SetRevoked(NamedTuple):
     names: tuple[str, ...]
 
@@ -142,7 +147,16 @@ class StopExecutor(enum.Enum):
 
 
 Action = (
-    Send | Task | SetTimer | SetAddress | SetRevoked | Log | OpenExecutor | StopExecutor | SelectRevisions
+    Send
+    | Task
+    | SetTimer
+    | SetAddress
+    | DialPeer
+    | SetRevoked
+    | Log
+    | OpenExecutor
+    | StopExecutor
+    | SelectRevisions
 )
 
 

@@ -78,13 +78,19 @@ class CatchUp:
         self._sampled_bytes = 0
         self._recent_bytes = self._recent_s = 0.0
         self._deadline = math.inf
+        self._source_compute_s = 0.0
+        self._unanswered_s = 0.0
+        """For how long step records were requested since the last data arrived."""
 
     @property
     def is_copy_active(self) -> bool:
         """Whether a copy is making progress, so that running steps would only take its memory and link."""
         copy = self.copy
         if copy is None or copy.phase is CopyPhase.DOWNLOADING:
-            return copy is not None and copy.is_receiving and copy.chunk_bytes > 0
+            has_priority = (
+                self._unanswered_s > TIMEOUTS.silence_s
+            )  # Requests for records would fill its window.
+            return copy is not None and copy.is_receiving and (copy.chunk_bytes > 0 or has_priority)
         return copy.phase in (CopyPhase.READING, CopyPhase.PUBLISHING)
 
     @property
@@ -103,12 +109,13 @@ class CatchUp:
         time_left_s = view.drain_time_left_s
         self._deadline = math.inf if time_left_s is None else self._context.outbox.now + time_left_s
         if is_new_assignment:
+            self._unanswered_s = 0.0
             self._start_bytes, self._copy_count = self._reader.received_bytes, 0
             self._chunk_bytes = 0 if self.copy is None else -self.copy.chunk_bytes
 
     def handle_offer(self, sender: str, offer: PinResponse) -> None:
         if offer.stage == self._context.stage:
-            self._offers[sender] = offer
+            self._offers[sender], self._source_compute_s = offer, offer.step_compute_s
 
     def handle_tick(self, view: View, own: OwnState, is_fetching_records: bool) -> None:
         """Measure the download rate, and choose how far the download yields to other traffic."""
@@ -116,6 +123,10 @@ class CatchUp:
             decay = 1 - TIMEOUTS.tick_s / TIMEOUTS.demotion_s
             self._recent_bytes *= decay
             self._recent_s = self._recent_s * decay + TIMEOUTS.tick_s
+        if self.copy is None and self._reader.received_bytes > self._sampled_bytes:
+            self._unanswered_s = 0.0
+        elif self.copy is None and is_fetching_records:
+            self._unanswered_s += TIMEOUTS.tick_s
         self._recent_bytes += self._reader.received_bytes - self._sampled_bytes
         self._sampled_bytes = self._reader.received_bytes
         self._reader.priority = self._choose_priority(view, own)
@@ -161,7 +172,7 @@ class CatchUp:
                 self._context.report.clear_write_errors(FileKind.COPY)
             return None
         self.phase, self.copy, self._offers = CatchUpPhase.REPLAYING, None, {}
-        self._chunk_bytes += copy.chunk_bytes
+        self._chunk_bytes, self._unanswered_s = self._chunk_bytes + copy.chunk_bytes, 0.0
         if copy.phase is CopyPhase.FAILED:
             self._retry_time = self._context.outbox.now + TIMEOUTS.silence_s
             self._max_failed_copy_bytes = max(self._max_failed_copy_bytes, copy.chunk_bytes)
@@ -225,7 +236,7 @@ class CatchUp:
 
     def _estimate(self, view: View, own: OwnState, chunk_bytes: int, version: int) -> CatchUpEstimate:
         lag_steps = 0 if version == NO_VERSION else max(0, view.head - version)
-        compute_s = own.step_compute_s or (0.0 if self.copy is None else self.copy.source_compute_s)
+        compute_s = own.step_compute_s or self._source_compute_s
         return estimate_catch_up(chunk_bytes, lag_steps, own.record_bytes, compute_s, self._get_rate())
 
     def _is_copy_faster(self, view: View, own: OwnState) -> bool:
@@ -233,6 +244,8 @@ class CatchUp:
         holder_count = len(view.get_other_holders())
         if self._copy_count or not holder_count:
             return False
+        if view.is_urgent and self._unanswered_s > TIMEOUTS.silence_s:
+            return True  # A holder whose disk hangs serves no step record, but serves its state from memory.
         missing_steps = view.head - max(own.version, own.last_record_step)
         if missing_steps * own.record_bytes > get_retained_bytes(self._context.state_bytes):
             return True
@@ -240,7 +253,7 @@ class CatchUp:
         copy_s = self._context.state_bytes / max(self._get_rate(), ASSUMED_LINK_BYTES_PER_S)
         lag_steps = view.head - own.version
         write_s = own.record_write_s * max(0, missing_steps) / lag_steps
-        replay = CatchUpEstimate(0.0, lag_steps, own.step_compute_s + write_s)
+        replay = CatchUpEstimate(0.0, lag_steps, (own.step_compute_s or self._source_compute_s) + write_s)
         if holder_count < QUORUM_SIZE or view.is_urgent:
             return replay.work_s > max(MAX_BLOCKING_REPLAY_S, MIN_GAIN_FACTOR * copy_s)
         return (

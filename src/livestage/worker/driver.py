@@ -127,6 +127,8 @@ class Worker:
                     environment.log_event(event, **fields)
                 case actions.SetAddress(peer, address):
                     environment.set_address(peer, address)
+                case actions.DialPeer(target, on_result):
+                    environment.dial_peer(target.name, target.address, partial(self._handle_dial, on_result))
                 case actions.SetRevoked(names):
                     environment.set_revoked(names)
                 case actions.OpenExecutor(stage) if self._executor is None:
@@ -138,6 +140,9 @@ class Worker:
                     self._executor = None
                 case _:
                     raise InvariantError(f"{action!r} is not possible with the executor {self._executor!r}")
+
+    def _handle_dial(self, on_result: Callable[[bool], None], is_reached: bool) -> None:
+        self.handle_event(actions.TimerFired(partial(on_result, is_reached)))
 
     def _submit_compute_task(self, task: ComputeTask, executor: SupervisedExecutor) -> None:
         environment = self._environment

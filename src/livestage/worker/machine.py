@@ -40,6 +40,7 @@ from livestage.worker import actions
 from livestage.worker.actions import Action, DiskTask, Event, MessageReceived, Outbox, Task, TaskFinished
 from livestage.worker.context import NeighborLink, StageContext
 from livestage.worker.coordinator_list import CoordinatorList
+from livestage.worker.dial_probes import DialProber
 from livestage.worker.readiness import ReadinessProber, SyncProbeFile
 from livestage.worker.report import FileKind, Report
 from livestage.worker.revision_keeper import RevisionKeeper
@@ -91,6 +92,7 @@ class WorkerMachine:
         self._revocations = RevocationKeeper(self._outbox)
         self._readiness = ReadinessProber(self._outbox)
         self._spare_disk = SpareDiskProber(self._outbox, self._report)
+        self._dials = DialProber(self._outbox)
         self._neighbor_links: Sequence[NeighborLink] = ()
         self._coordinators = CoordinatorList(self._outbox, config.coordinators)
         self._leader: str | None = None
@@ -222,6 +224,9 @@ class WorkerMachine:
         if old is None or (view.role, view.stage) != (old.role, old.stage):
             outbox.log_event("role_changed", role=view.role.value, stage=view.stage, head=view.head)
         self._revisions.handle_view(view, self.session)
+        if view.dial_targets != self._dials.targets:
+            self._dials.set_targets(view.dial_targets)
+            self._spare_disk.is_probe_requested = True
         if old is None or view.stage != old.stage:
             self._change_stage(view.stage)
         elif self.session is not None:
@@ -293,6 +298,8 @@ class WorkerMachine:
             self.session.handle_tick()
         elif self.phase is WorkerPhase.IDLE:
             self._spare_disk.handle_tick()
+        if self.phase is not WorkerPhase.IDLE or not self._spare_disk.is_probe_requested:
+            self._dials.start_due_dials()  # So a spare that reaches a stage also has a working disk.
         is_broadcast = self._outbox.now >= self._broadcast_time or self.view is None
         if is_broadcast:
             self._broadcast_time = self._outbox.now + TIMEOUTS.silence_s - TIMEOUTS.tick_s / 2
@@ -337,6 +344,7 @@ class WorkerMachine:
             self._readiness.passed_probe,
             self._readiness.neighbors.answered_probe,
             self._readiness.neighbors.reached_holders,
+            self._dials.results,
         )
         if state != self._reported_state:
             self._reported_state = state
@@ -397,6 +405,7 @@ class WorkerMachine:
             proposal_result=self._revisions.get_proposal_result(session),
             witness=self._witnesses.durable_witness,
             failed_witness_position=self._witnesses.failed_position,
+            dial_results=self._dials.results,
             pending_witness_position=self._witnesses.pending_position,
             coordinator_set_version=self._coordinators.version,
             uptime_s=0.0 if view else max(0.0, self._outbox.now - self._start_time),

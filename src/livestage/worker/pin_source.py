@@ -4,14 +4,14 @@ A step needs the settled image and the next one. Pins and a checkpoint in progre
 as many as fit `MIN_EXTRA_IMAGE_BYTES`. Further pinned images are *spilled* to disk and served from there. An
 update that would exceed the bound waits for that write, or for the checkpoint. To avoid that wait, a
 checkpoint shares a pin's image where it can, and otherwise starts after the pinned image is spilled. So does
-a further copy. Without disk space for a spill, an export waits for a running copy.
+a further pin. Without disk space for a spill, an export waits for a running copy.
 
 A leading holder gives up a pin that is read from other holders, and a spill stops once it is not needed.
 """
 
 import math
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from livestage.protocol.digests import compute_digest
 from livestage.protocol.environment import FileSystem, Lane, is_operator
@@ -44,8 +44,8 @@ class _WriteSpill(SpillTask):
     """`None` if the task was stopped while it was queued behind another."""
     should_stop: bool = False
     """Unlike after a cancellation, the task's result tells when the image is free."""
-    is_awaited: bool = False
-    """A copy waits for the image's memory."""
+    waiting_peers: set[str] = field(default_factory=set)
+    """Their pins wait for the image's memory."""
 
     def run(self, file_system: FileSystem) -> None:
         if (image := self.image) is None:
@@ -139,6 +139,8 @@ class PinSource:
                 return None
         if isinstance(message, PinRequest) and self._defer_request(sender, message, is_only_holder):
             return None
+        if isinstance(message, PinRelease) and self._spill is not None:
+            self._spill.waiting_peers.discard(sender)
         extra_count = 0 if is_operator(sender) else 1 + is_only_holder
         self._server.handle_message(sender, message, MAX_PINNED_VERSIONS + extra_count)
         if not isinstance(message, ReadRequest):
@@ -212,16 +214,16 @@ class PinSource:
             return False
         if not self._has_disk_space():
             is_deferred = is_operator(sender) and not all(map(is_operator, readers))
-            if is_deferred:  # An offer of the copy's older version tells the exporter why it waits.
-                self._server.send_offer(sender, max(images))
-            return is_deferred
-        if is_operator(sender) or sender in leases or is_only_holder or self._is_read_elsewhere(min(images)):
-            return False
-        if self._spill is None:
-            self._spill_oldest_image()
-        if self._spill is not None:
-            self._spill.is_awaited = True
-        return True
+        else:
+            is_replaced = readers == [sender] if is_operator(sender) else sender in leases
+            is_deferred = not (is_replaced or is_only_holder or self._is_read_elsewhere(min(images)))
+            if is_deferred and self._spill is None:
+                self._spill_oldest_image()
+            if is_deferred and self._spill is not None:
+                self._spill.waiting_peers.add(sender)
+        if is_deferred and is_operator(sender) and max(images) in self.get_pinned_versions():
+            self._server.send_offer(sender, max(images))  # An older version tells the exporter why it waits.
+        return is_deferred
 
     def _is_read_elsewhere(self, version: int) -> bool:
         return self._is_backup_source and version not in self._read_versions
@@ -242,7 +244,9 @@ class PinSource:
             self._spill_oldest_image()
         elif self._spill is not None:
             is_needed = (
-                is_over_limit or self._spill.is_awaited or self._spill.version == self._awaited_version
+                is_over_limit
+                or bool(self._spill.waiting_peers)
+                or self._spill.version == self._awaited_version
             )
             self._spill.should_stop |= not is_needed or self._spill.version not in self.get_pinned_versions()
             is_queued = self._context.outbox.get_running_task(self._spill.lane) is not self._spill

@@ -74,6 +74,11 @@ class StageSession:
 
     def handle_message(self, sender: str, message: Message) -> None:
         match message:
+            case messages.RelayRequest() if sender in self.view.get_other_holders():
+                self._inputs.relay.handle_request(sender, message, self.stepper)
+            case messages.StreamPayload(self._context.stage) if sender in self.view.get_other_holders():
+                self._inputs.relay.handle_payload(message, self.stepper)
+                self._update_after_progress()
             case messages.StreamPayload() | messages.Announce():
                 self._inputs.streams.handle_message(sender, message, self.view, self.stepper)
                 # Only the main stream's reductions become outputs without a call to the executor.
@@ -244,10 +249,8 @@ class StageSession:
         kind = request.kind if self._has_state_access(peer) else None
         if kind is messages.ObjectKind.STEP_RECORD:
             records, applied = self._keeper.records, self.stepper.applied
-            # An uncommitted record is checked against a rollback's plan, or by the reading holder's vote.
-            # A learner would report one of an earlier generation as corrupt.
-            is_relayed = request.version > self.view.head and peer in self.view.get_other_holders()
-            is_pending = applied is not None and (is_relayed or applied.spec.rollback)
+            # An uncommitted record is checked against a rollback's plan.
+            is_pending = applied is not None and applied.spec.rollback
             is_durable = bool(applied and is_pending and records.store_record(applied.record))
             records.serve_range(peer, request, self.stepper.version + is_durable)
         elif kind is not messages.ObjectKind.STATE:
@@ -287,7 +290,8 @@ class StageSession:
         version = NO_VERSION if self._catch_up.copy else self.get_durable_version()
         self._backfill.continue_backfill(view, version, keeper.checkpointer.base_version, self._commits)
         keeper.set_settled_state(stepper.version, stepper.image, stepper.last_replay_s)
-        if self.get_durable_version() == NO_VERSION or self._catch_up.is_copy_active:
+        is_deferred = view.is_step_deferred and stepper.version >= view.head
+        if self.get_durable_version() == NO_VERSION or self._catch_up.is_copy_active or is_deferred:
             self._inputs.stop(view)
         else:
             self._inputs.supply_inputs(view, stepper, self._commits)

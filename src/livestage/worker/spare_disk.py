@@ -17,19 +17,21 @@ class SpareDiskProber:
 
     def __init__(self, outbox: Outbox, report: Report) -> None:
         self.has_write_failed = False
+        self.is_probe_requested = False
+        """It stays true while the disk hangs or fails."""
         self._outbox = outbox
         self._report = report
         self._probe_time = -math.inf
 
     def handle_tick(self) -> None:
         outbox = self._outbox
-        is_due = self.has_write_failed and outbox.now >= self._probe_time
+        is_due = (self.has_write_failed or self.is_probe_requested) and outbox.now >= self._probe_time
         if is_due and outbox.get_running_task(ProbeSpareDisk.lane) is None:
             self._probe_time = outbox.now + TIMEOUTS.silence_s
             outbox.start_task(ProbeSpareDisk())
 
     def finish_probe(self, error: Exception | None) -> None:
-        self.has_write_failed = error is not None
+        self.has_write_failed = self.is_probe_requested = error is not None
         if error is None:
             self._report.clear_write_errors(FileKind.DIRECTORY)
         else:

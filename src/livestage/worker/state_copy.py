@@ -83,7 +83,6 @@ class StateCopy:
         self.partial: PartialCopy | None = None
         self.chunk_bytes = 0
         """Counted once written, so that the leader sees no progress while the disk stalls."""
-        self.source_compute_s = 0.0
         self.prefetched_step = NO_VERSION
         """The learner has the step records from `version` up to this step."""
         self._context = context
@@ -100,6 +99,8 @@ class StateCopy:
         """Of the comparison, or of the wait for a source of `version`."""
         self._are_records_missing = False
         """Since the last round, sources have answered, and none has the step records that follow it."""
+        self._needs_new_version = False
+        """The copy was deferred early, and the head has advanced since."""
         self._outbox.start_task(partial_copy.ReadPartialFile(context.stage))
 
     @property
@@ -126,7 +127,6 @@ class StateCopy:
         """`offer` matches its commit record."""
         header = CheckpointHeader(self._context.stage, offer.version, offer.descriptor)
         self._request_times.setdefault(sender, self._outbox.now)
-        self.source_compute_s = offer.step_compute_s
         if self.partial is None:
             if own_image is not None and offer.descriptor.find_equal_chunks(own_image.descriptor):
                 self.phase, self._version_sources = CopyPhase.READING, [sender]
@@ -138,10 +138,10 @@ class StateCopy:
             if self._compare_offer(self.partial, offer, bytes_per_s):
                 self._start_round(self.partial, header, [sender])
         elif header == self.partial.header and self._download is not None:
-            self._deadline = math.inf
+            self._deadline, self._needs_new_version = math.inf, False
             self._version_sources = list(dict.fromkeys([*self._version_sources, sender]))
             self._download.add_source(sender)
-        elif self._should_switch_version(sender, view):
+        elif self._needs_new_version or self._should_switch_version(sender, view):
             self._outbox.log_event("copy_switched_version", old_version=self.version, version=offer.version)
             self._start_round(self.partial, header, [sender])
 
@@ -180,6 +180,7 @@ class StateCopy:
         elif view.is_copy_deferred and self.get_remaining_bytes():
             if self._download is not None:
                 self._download.remove_sources()
+                self._keep_progress(view)
         elif self.accepts_offers:
             self._request_pins(view)
 
@@ -205,7 +206,10 @@ class StateCopy:
         self._first_request_time = min(self._first_request_time, self._outbox.now)
         unanswered_s = self._outbox.now - self._first_request_time if self.partial is None else 0.0
         min_version = view.retention_floor if unanswered_s > TIMEOUTS.demotion_s else view.head
-        request = PinRequest(self._context.stage, self.version if is_downloading else min_version)
+        request = PinRequest(
+            self._context.stage,
+            self.version if is_downloading and not self._needs_new_version else min_version,
+        )
         lacks_source = not self.is_receiving if is_downloading else self._are_records_missing
         surplus = [] if lacks_source or unanswered_s > TIMEOUTS.silence_s else find_surplus_sources(view)
         for name in view.get_copy_sources():
@@ -214,6 +218,19 @@ class StateCopy:
             if self._outbox.now - self._request_times.get(name, -math.inf) >= interval_s:
                 self._request_times[name] = self._outbox.now
                 self._outbox.send(name, request)
+
+    def _keep_progress(self, view: View) -> None:
+        """A deferred copy keeps its version pinned, unless it has few chunks and the head has advanced."""
+        if (
+            view.head > self.version
+            and self.get_remaining_bytes() > _MAX_DIRTY_FRACTION * self._context.state_bytes
+        ):
+            self._needs_new_version, self._version_sources = True, []
+            self._release_pins()
+        for name in self._version_sources:
+            if self._outbox.now - self._request_times.get(name, -math.inf) >= PIN_RENEWAL_INTERVAL_S:
+                self._request_times[name] = self._outbox.now
+                self._outbox.send(name, PinRequest(self._context.stage, self.version))
 
     def _should_switch_version(self, sender: str, view: View) -> bool:
         """`sender` offers another version. A switch can repeat the copy, so it waits for a source."""
@@ -233,7 +250,7 @@ class StateCopy:
             self._download.cancel()
         partial.set_target(header)
         self.phase, self._version_sources, self._deadline = CopyPhase.DOWNLOADING, sources, math.inf
-        self._round_count += 1
+        self._round_count, self._needs_new_version = self._round_count + 1, False
         dirty_chunks = partial.find_dirty_chunks(header.descriptor)
         self._outbox.log_event(
             "copy_round_started", version=header.version, round=self._round_count, chunks=len(dirty_chunks)

@@ -3,7 +3,7 @@
     streams <-> records, for each step; either -> both, if a committed step's inputs stop arriving
 
 A holder takes the streams of the adjacent stages, and a learner takes step records from its own stage.
-So does a holder that is cut off from an adjacent stage.
+A holder that is cut off from an adjacent stage gets the streams through its own.
 
 In a sharded step, a holder also exchanges gradients with its stage, and needs only the sums once the step is
 committed. A member that gets neither those nor the step record computes all shards and sums itself.
@@ -25,7 +25,6 @@ from livestage.protocol.messages import (
 )
 from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
 from livestage.protocol.timeouts import TIMEOUTS
-from livestage.storage.step_records import StepRecord
 from livestage.transfer.batch_fetcher import BatchFetcher
 from livestage.transfer.reader import RangeReader
 from livestage.worker.commit_cache import CommitCache
@@ -63,13 +62,14 @@ class StepInputs:
         self._reader = reader
         self._rollback = rollback
         self._gradients = GradientFetcher(context)
-        self._relay = InputRelay(context, reader)
+        self.relay = InputRelay(context)
         self._batch_fetcher = BatchFetcher(context.outbox, context.coordinator_names)
         self._batches: dict[int, tuple[bytes, memoryview]] = {}
         """Step to digest and payload."""
         self._progress: object = None
         self._progress_time = 0.0
         self._fallback_step = 0
+        self._reached_time = context.outbox.now
         self._busy_time = 0.0
         """When the executor last had a call to run."""
 
@@ -112,6 +112,12 @@ class StepInputs:
     def handle_tick(self, view: View, stepper: Stepper) -> None:
         self.streams.handle_tick(view)
         run, outbox = stepper.active_run, self._context.outbox
+        if self.streams.has_reached_neighbors:
+            self._reached_time = outbox.now
+        # On a saturated link, answers are late too, and relayed streams would only add to the queue.
+        is_cut_off = outbox.now - self._reached_time > TIMEOUTS.max_queue_s
+        if is_cut_off and run is not None and run.step == view.head + 1:
+            self.relay.request_inputs(view, run)
         if run is not None and run.shards is not None:
             self._gradients.handle_tick(all(map(run.outputs.is_complete, run.shards.work.shards[:1])))
         if outbox.get_running_task(Lane.COMPUTE) is not None:
@@ -122,7 +128,6 @@ class StepInputs:
         self.record_fetcher.fetch_records(view, [], can_download=False)
         self._batch_fetcher.set_missing_batches([])
         self.streams.stop()
-        self._relay.stop_download()
         self._gradients.stop()
 
     def supply_inputs(self, view: View, stepper: Stepper, commits: CommitCache) -> None:
@@ -143,8 +148,7 @@ class StepInputs:
                 result = StageResult(empty, empty, empty, empty, digest)
                 needed_commits = [StageCommit(spec, Reduction(), result)]
         self.record_fetcher.fetch_records(view, needed_commits, InputSource.RECORDS in self.source)
-        relayed_record = self._fetch_relayed_record(view, run)
-        record = record or self.record_fetcher.get_record(step) or relayed_record
+        record = record or self.record_fetcher.get_record(step)
         if run is not None and record is not None:
             stepper.complete_inputs(run, record)
         elif spec is not None and stepper.can_start():
@@ -155,19 +159,6 @@ class StepInputs:
             _attach_commit(stepper.run, spec, view, commits)
         self._update_work(view, stepper, stepper.run)
         self._request_inputs(view, stepper, spec)
-
-    def _fetch_relayed_record(self, view: View, run: StepRun | None) -> StepRecord | None:
-        """A sharded step's record has only the sums, from which no second result can be computed."""
-        if (
-            run is not None
-            and run.step == view.head + 1
-            and run.shards is None
-            and self._context.outbox.now - run.outputs.start_time >= TIMEOUTS.lag_s
-            and not (run.has_all_inputs or self.streams.has_reached_neighbors)
-        ):
-            return self._relay.fetch_record(view, run.spec)
-        self._relay.stop_download()
-        return None
 
     def _update_work(self, view: View, stepper: Stepper, run: StepRun | None) -> None:
         if run is None or run.shards is None:

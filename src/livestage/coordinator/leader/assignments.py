@@ -115,11 +115,6 @@ class Assignments:
     def is_avoided(self, name: str) -> bool:
         return name in self._avoided_holders
 
-    def can_vote(self, worker: WorkerState) -> bool:
-        """Return false for a holder that fails, is avoided, or still computes a step that is stuck."""
-        is_hung = self._is_blocked and worker.report is not None and worker.report.is_computing
-        return self._is_working(worker) and not (is_hung or self.is_avoided(worker.member.name))
-
     def discard_steps(self) -> None:
         """Forget all assignments, because the steps' plans have changed."""
         self._layouts, self._layout_holders, self._steps, self._overdue_count = {}, {}, {}, 0
@@ -206,7 +201,7 @@ class Assignments:
             work.cut_off_holders.update(
                 w.member.name for w in holders if w.report is not None and w.report.is_waiting_for_input
             )
-            for shard in self._committer.find_unconfirmed_groups(index) if self._overdue_count else ():
+            for shard in self._find_overdue_groups(index) if self._overdue_count else ():
                 counts[shard] += self._overdue_count
                 work.is_overdue = True
             for shard, undecided_count in self._committer.undecided_counts.get(index, {}).items():
@@ -229,6 +224,12 @@ class Assignments:
             work.current = shard_layout.repair_assignment(current, names, counts, hosts)
             if is_partly_reached or (is_next_step and self._overdue_count):
                 work.current = shard_layout.promote_checkers(work.current)
+
+    def _find_overdue_groups(self, index: int) -> Collection[int]:
+        """Without two votes, the only holder that has a shard's result may be unable to send it."""
+        has_quorum = self._fleet.is_quorum(self._committer.get_counted_votes()[index])
+        groups = self._committer.find_unconfirmed_groups(index)
+        return groups if groups or has_quorum else range(self._context.job.data_parallel_size)
 
     def _update_overdue_count(self) -> None:
         stuck_s = self._health.get_stuck_time() or 0.0

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from livestage.coordinator.leader.deadlines import MAX_PLANNED_DELAY_S, compute_handoff_time
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.members import DrainKind, Member
-from livestage.coordinator.placement.planner import plan_assignments
+from livestage.coordinator.placement.reconciler import plan_assignments
 from livestage.coordinator.placement.roster import Roster, Server, StageServers, count_hosts
 from livestage.protocol.catch_up import ASSUMED_LINK_BYTES_PER_S
 from livestage.protocol.job import JobManifest
@@ -84,6 +84,17 @@ def start_recovery(roster: Roster, stage_index: int) -> None:
         roster.recovering_stages.add(stage_index)
 
 
+def find_link_rate(roster: Roster) -> tuple[float, bool]:
+    """Return the lowest rate of a copy in Mbps, and whether it was measured."""
+    members = (server.member for server in roster.servers.values())
+    measured_mbps = [member.link_mbps for member in members if member.link_mbps and member.is_link_measured]
+    return min(measured_mbps, default=ASSUMED_LINK_BYTES_PER_S * 8e-6), bool(measured_mbps)
+
+
+def estimate_copy_time(state_bytes: int, link_mbps: float) -> float:
+    return CATCH_UP_FACTOR * state_bytes * 8e-6 / link_mbps
+
+
 def _list_ready_holders(stage: StageServers) -> list[Server]:
     return [holder for holder in stage.get_staying_holders() if holder.is_ready]
 
@@ -104,11 +115,7 @@ class DrainForecast:
         self._spare_hosts = {
             s.host for s in servers if s.member.role is Role.SPARE and s.is_staying and not s.is_refused
         }
-        measured_mbps = [
-            s.member.link_mbps for s in servers if s.member.link_mbps and s.member.is_link_measured
-        ]
-        self._link_mbps = min(measured_mbps, default=ASSUMED_LINK_BYTES_PER_S * 8e-6)
-        self._has_measured_link = bool(measured_mbps)
+        self._link_mbps, self._has_measured_link = find_link_rate(roster)
 
     def get_statuses(self, names: Sequence[str]) -> list[DrainStatus]:
         return [
@@ -150,7 +157,7 @@ class DrainForecast:
             )
         if has_quorum and len(staying) >= leading_count:
             return 0.0, None
-        copy_s = CATCH_UP_FACTOR * state_bytes * 8e-6 / self._link_mbps
+        copy_s = estimate_copy_time(state_bytes, self._link_mbps)
         if has_quorum:  # The server stays only to keep the steps at full speed.
             expected_s = self._estimate_replacement(stage, self._times_to_head_s, copy_s, leading_count)
             return 0.0 if expected_s == math.inf else max(0.0, min(expected_s, time_left_s)), None

@@ -46,6 +46,8 @@ class WorkerState:
     """The last step for which a vote matched the commit record."""
     was_vote_late: bool = False
     needed_version: int = NO_VERSION
+    live_time: float = -math.inf
+    """When the worker last registered, or stopped being silent."""
     replaced_incarnations: tuple[int, ...] = ()
     busy_samples_s: tuple[float, ...] = (0.0,) * BUSY_SAMPLE_COUNT
     usual_busy_s: float = 0.0
@@ -349,6 +351,7 @@ class Fleet:
             liveness,
             role_version=self._state.membership_version,
             needed_version=member.last_version,
+            live_time=self._context.get_time(),
         )
 
     def _apply_member(self, worker: WorkerState, member: Member) -> None:
@@ -357,7 +360,7 @@ class Fleet:
             worker.replaced_incarnations = (old.incarnation, *worker.replaced_incarnations)[
                 :MAX_REPLACED_INCARNATIONS
             ]
-            worker.heartbeat = None
+            worker.heartbeat, worker.live_time = None, self._context.get_time()
         if member.epoch != old.epoch:
             worker.report, worker.voted_version = None, NO_VERSION
         if member.stage != old.stage:
@@ -425,6 +428,8 @@ class Fleet:
             now, worker.is_member, self._heartbeat_interval_s, self._common_delay.delay_s
         )
         if worker.liveness.phase is not old_phase:
+            if old_phase is LivenessPhase.SILENT:
+                worker.live_time = now
             worker.update_derived_fields()
             event = f"worker_{worker.liveness.phase.name.lower()}"
             self._context.environment.log_event(event, worker=worker.member.name)

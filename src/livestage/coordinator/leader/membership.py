@@ -9,26 +9,27 @@ from livestage.coordinator.leader import observation
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.drain_probes import DrainProbes
-from livestage.coordinator.leader.drains import DrainForecast, clear_signal_deadline, start_drain
-from livestage.coordinator.leader.extra_holders import ExtraHolders
+from livestage.coordinator.leader.drains import (
+    DrainForecast,
+    clear_signal_deadline,
+    estimate_copy_time,
+    find_link_rate,
+    start_drain,
+)
+from livestage.coordinator.leader.effectiveness import Effectiveness
 from livestage.coordinator.leader.fleet import Fleet
-from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
+from livestage.coordinator.leader.migrations import Migrations
+from livestage.coordinator.leader.reachability import Reachability
 from livestage.coordinator.leader.replica_order import find_late_holders
 from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind, Member
-from livestage.coordinator.placement import promotion, retirement
-from livestage.coordinator.placement.planner import (
-    can_start_learner,
-    find_donor_stage,
-    plan_assignments,
-    remove_stalled_learners,
-)
+from livestage.coordinator.placement import promotion, reconciler, retirement
 from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.placement.slots import arrange_slots
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
-from livestage.protocol.messages import Role
+from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.timeouts import TIMEOUTS
 
 PASS_COST_PER_WORKER_S = 1e-4
@@ -53,7 +54,8 @@ class Membership:
         clock: StepClock,
         committer: Committer,
         migrations: Migrations,
-        extra_holders: ExtraHolders,
+        effectiveness: Effectiveness,
+        reachability: Reachability,
         assignments: Assignments,
         revisions: Revisions,
     ) -> None:
@@ -64,7 +66,8 @@ class Membership:
         self._clock = clock
         self._committer = committer
         self._migrations = migrations
-        self._extra_holders = extra_holders
+        self._effectiveness = effectiveness
+        self._reachability = reachability
         self._assignments = assignments
         self._revisions = revisions
         self._edits: list[Callable[[Roster, Draft], None]] = []
@@ -118,29 +121,35 @@ class Membership:
             has_proposal=self._revisions.proposal is not None,
             version=state.membership_version + 1,
             unix_time=self._context.environment.get_unix_time(),
-            extra_holders=self._extra_holders.counts,
             shard_count=job.data_parallel_size,
             leading_count=job.leading_holder_count,
             step_time_s=self._clock.step_time_s or 0.0,
             has_hosts_for_quorums=self._fleet.has_hosts_for_quorums,
         )
-        roster.stuck_stages = self._extra_holders.get_stuck_stages()
+        roster.is_step_blocked = self._effectiveness.is_step_blocked()
+        state_bytes = max(stage.state_bytes for stage in self._context.manifest.stages)
+        roster.copy_s = estimate_copy_time(state_bytes, find_link_rate(roster)[0])
         recent_head = self._clock.get_recent_head(now)
         for index, stage in enumerate(self._fleet.stages):
-            voters = state.commits[state.head].voters[index] if state.head else ()
             late_holders = find_late_holders(stage, recent_head)
             for worker in stage.holders:
                 server = roster.servers[worker.member.name]
                 server.version = self._fleet.get_durable_version(worker)
                 server.usual_busy_s = worker.usual_busy_s
-                server.is_head_voter, server.is_late = worker.member.name in voters, worker in late_holders
-                server.is_late |= worker.member.name in self._extra_holders.disconnected_holders
+                server.is_late = worker in late_holders
             if roster.is_sharded:
                 observation.observe_shards(roster, index, stage.holders, self._assignments)
             for worker in stage.learners:
                 if worker.report is not None:
                     server = roster.servers[worker.member.name]
                     observation.observe_learner(server, worker.report, index, self._committer, state.term)
+        for name in self._effectiveness.problems.keys() & roster.servers.keys():
+            server, report = roster.servers[name], self._fleet.workers[name].report
+            server.is_effective = False
+            if report is not None and NO_VERSION < report.durable_version < server.version:
+                server.version = report.durable_version  # It has returned to a checkpoint since its vote.
+        for name in self._reachability.list_undialable_workers():
+            observation.observe_dial_failure(roster, roster.servers[name])
         return roster
 
     def create_forecast(self, roster: Roster) -> DrainForecast:
@@ -187,6 +196,8 @@ class Membership:
         for event, name in change.events:
             stage = self._fleet.workers[name].member.stage
             self._context.environment.log_event(event, worker=name, stage=stage, head=self._state.head)
+            if event == "holder_replaced" and stage is not None:
+                self._migrations.record_failure(self._fleet.workers[name].member, stage)
         for member in change.changed:
             if member.drain is DrainKind.QUARANTINE and (step := self._faulty_steps.pop(member.name, None)):
                 self._context.report_incident(
@@ -199,11 +210,6 @@ class Membership:
             server, heartbeat = roster.servers[name], worker.heartbeat
             if name in self._faulty_steps:
                 roster.update_member(server, None, drain=DrainKind.QUARANTINE)
-                roster.extra_holders = {
-                    stage: count
-                    for stage, count in roster.extra_holders.items()
-                    if stage != server.member.stage
-                }
             if heartbeat is None or name in self._fleet.registrations:
                 continue
             if heartbeat.drain_remaining_s is not None:
@@ -215,7 +221,7 @@ class Membership:
                 continue
             if server.is_verified:
                 observation.record_link_rate(roster, server, heartbeat, self._context.manifest)
-            has_failed = self._migrations.get_phase(name) is MigrationPhase.FAILED
+            has_failed = name in self._migrations.running and self._migrations.running[name].has_failed
             is_stage_lost = roster.is_stage_lost(roster.get_stage(server))
             if has_failed and not (server.member.has_unconfirmed_exit or is_stage_lost):
                 roster.update_member(server, None, failure_count=server.member.failure_count + 1)
@@ -229,16 +235,9 @@ class Membership:
         )
         limits, self._pass_head = self._compute_limits(now), roster.head
         promotion.promote_learners(roster, limits)
-        roster.donor_stage = find_donor_stage(roster)
         if now >= self._settled_time:
             promotion.demote_holders(roster, limits)
-            # The previous leader may have added a server because the running step cannot commit without it.
-            if (
-                roster.head == 0
-                or self._clock.step_time_s is not None
-                or self._clock.get_running_s(now) is None
-            ):
-                retirement.trim_surplus(roster, is_mid_step)
+            retirement.retire_surplus(roster, list(reconciler.list_surplus(roster)), is_mid_step)
         promotion.confirm_exits(roster)
         retirement.finish_retirements(roster)
         if self._can_place(now) or roster.recovering_stages:
@@ -262,6 +261,7 @@ class Membership:
         head, old_head = self._state.head, self._clock.get_head_at(now - TIMEOUTS.demotion_s, 0)
         recent_version = min(head - 1, self._clock.get_head_at(now - TIMEOUTS.lag_s, head))
         return promotion.VersionLimits(
+            running_s=self._clock.get_running_s(now) or 0.0,
             # No holder may precede a rollback's step, which it could not compute by itself.
             recent_version=max([recent_version, *(step for _, step in self._state.progress.rollbacks[-1:])]),
             # A learner is promoted one step behind the head, and the next commit must not demote it again.
@@ -272,16 +272,14 @@ class Membership:
 
 def _place_servers(roster: Roster) -> None:
     """Another stage deletes a server's files, so a member retires first."""
-    remove_stalled_learners(roster)
-    for name, stage in plan_assignments(roster).items():
+    for name, stage in reconciler.plan_assignments(roster).items():
         server = roster.servers[name]
         roster.growing_stages.add(stage)
-        if not can_start_learner(roster, stage):
+        if not reconciler.can_start_learner(roster, stage):
             continue
         if (
             server.member.stage in (None, stage)
-            or roster.is_unusable_learner(server)
-            or roster.is_surplus_learner(server)
+            or server.is_stateless_learner
             or not roster.has_state_to_keep(roster.get_stage(server))
         ):
             roster.assign_stage(server, stage, "learner_added")

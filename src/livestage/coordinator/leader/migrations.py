@@ -1,17 +1,17 @@
-"""Follows each learner from assignment or demotion to promotion, and notices when it stops converging.
+"""Follows each learner from assignment or demotion to promotion, with one progress clock.
 
 converging <-> stalled (the stage gets another learner) -> failed (the server is removed for a while)
 """
 
-import enum
 import math
 from collections import deque
 from dataclasses import dataclass
-from typing import NamedTuple
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.fleet import Fleet, WorkerState
 from livestage.coordinator.members import Member
+from livestage.coordinator.placement.copy_queue import QueuedCopy, find_deferred_copies
+from livestage.coordinator.placement.roster import Failure
 from livestage.coordinator.readiness import has_disk_problem
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.catch_up import ASSUMED_LINK_BYTES_PER_S, CatchUpEstimate
@@ -24,17 +24,10 @@ from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 MAX_ENDED_MIGRATIONS = 256
 DIVERGENCE_FACTOR = 5
 """A learner that works but comes no closer to the head gets this many times as long as an idle one."""
-MIN_SPEEDUP_FACTOR = 1.5
-"""A slow copy replaces one with fewer remaining bytes only if it would end sooner by this factor."""
-COPY_START_TIMEOUT_S = 2.0
-"""A stage with one holder gets another learner if a copy has not started after this long."""
+PROGRESS_TIMEOUT_S = TIMEOUTS.trend_s
+URGENT_PROGRESS_TIMEOUT_S = 2.0
+"""For a server's first attempt while P4's 30 s run."""
 _NO_PROGRESS = CopyProgress(0, 0, 0, NO_VERSION, (), CatchUpEstimate())
-
-
-class MigrationPhase(enum.IntEnum):
-    CONVERGING = 0
-    STALLED = 1
-    FAILED = 2
 
 
 @dataclass
@@ -43,29 +36,25 @@ class Migration:
     stage: int
     is_initial: bool
     """The learner was assigned before the first commit."""
+    start_time: float
     active_time: float
     converging_time: float
-    """When the learner last got a chunk or ran a step, and when its remaining bytes had a new minimum."""
-    phase: MigrationPhase = MigrationPhase.CONVERGING
+    """When the learner last wrote a chunk or ran a step, and when its remaining bytes had a new minimum."""
+    activity_time: float
+    """When `activity` last changed. Unlike `active_time`, it does not advance while the learner waits."""
+    activity: object = None
+    lowest_remaining_bytes: float = math.inf
     progress: CopyProgress = _NO_PROGRESS
     sources: tuple[str, ...] = ()
     """The last that the learner named."""
+    idle_s: float = 0.0
+    """The time without progress, less what the learner's work takes without showing any."""
+    timeout_s: float = PROGRESS_TIMEOUT_S
+    is_unlinked: bool = False
+    """The learner has a state, but no answer from an adjacent stage."""
     is_deferred: bool = False
     exclusive_s: float = 0.0
     """For how long the stage's only holder has sent chunks to this learner first."""
-    unstarted_s: float = 0.0
-    """For how long commits have waited for the start of this learner's copy."""
-    is_start_overdue: bool = False
-    has_failed_to_start: bool = False
-    """The start was overdue and has not happened since, even if commits no longer wait for it."""
-    blocked_head: int = NO_VERSION
-    """The head when the stage last lacked a second holder."""
-    activity: object = None
-    activity_time: float = -math.inf
-    """When `activity` last changed. Unlike `active_time`, it does not advance while the learner waits."""
-    lowest_remaining_bytes: float = math.inf
-    unreachable_time: float = math.inf
-    """Since when the learner has had a state, but no answer from an adjacent stage."""
 
     @property
     def is_reported(self) -> bool:
@@ -74,7 +63,15 @@ class Migration:
 
     @property
     def is_stalled(self) -> bool:
-        return self.phase is not MigrationPhase.CONVERGING or self.is_start_overdue
+        return self.idle_s > self.timeout_s or self.has_failed
+
+    @property
+    def is_converging(self) -> bool:
+        return self.idle_s <= PROGRESS_TIMEOUT_S and not self.has_failed
+
+    @property
+    def has_failed(self) -> bool:
+        return self.idle_s > TIMEOUTS.absence_s or self.progress.is_abandoned
 
     @property
     def is_slow(self) -> bool:
@@ -82,29 +79,11 @@ class Migration:
         return self.exclusive_s >= TIMEOUTS.demotion_s and self.progress.estimate.copy_s > TIMEOUTS.restart_s
 
     def describe_failure(self) -> str:
-        if self.unreachable_time < math.inf:
+        if self.is_unlinked:
             return f"it reaches no holder of a stage adjacent to stage {self.stage}: check its network"
         cause = ", because its copies took longer than the holders keep step records: check its link rate"
         problem = f"the migration of stage {self.stage} made no progress toward the head"
         return problem + cause if self.progress.is_abandoned else problem
-
-
-class _Failure(NamedTuple):
-    incarnation: int
-    problem: str
-    repeat_count: int
-    retry_time: float
-
-
-class Stall(NamedTuple):
-    """The last migration that was stalled when its learner was removed."""
-
-    stage: int | None = None
-    end_time: float = -math.inf
-    repeat_count: int = 0
-
-
-_NO_STALL = Stall()
 
 
 def _has_disk_error(worker: WorkerState) -> bool:
@@ -114,43 +93,39 @@ def _has_disk_error(worker: WorkerState) -> bool:
 class Migrations:
     def __init__(self, context: Context, state: StoredState, fleet: Fleet) -> None:
         self.running: dict[str, Migration] = {}
+        self.failures: dict[str, Failure] = {}
         self._context = context
         self._state = state
         self._fleet = fleet
         self._ended: deque[MigrationStatus] = deque(maxlen=MAX_ENDED_MIGRATIONS)
-        self._failures: dict[str, _Failure] = {}
-        self._stalls: dict[str, Stall] = {}
+        self._incarnations: dict[str, int] = {}
+        """Of the workers in `failures`."""
         for member in state.members:
             self.handle_member(member)
 
-    def get_phase(self, name: str) -> MigrationPhase:
-        return self.running[name].phase if name in self.running else MigrationPhase.CONVERGING
-
     def get_problem(self, name: str) -> str | None:
         """Return why the worker's last migration failed, during its cooldown and its next migration."""
-        is_current = self.is_cooling_down(name) or (name in self._failures and name in self.running)
-        return self._failures[name].problem if is_current else None
+        is_current = self.is_cooling_down(name) or (name in self.failures and name in self.running)
+        return self.failures[name].problem if is_current else None
 
     def is_cooling_down(self, name: str) -> bool:
-        return name in self._failures and self._context.get_time() < self._failures[name].retry_time
-
-    def get_last_stall(self, name: str) -> Stall:
-        return self._stalls.get(name, _NO_STALL)
-
-    def is_replacement_pending(self, name: str) -> bool:
-        """Only a commit shows that a holder that has returned does not fail again in the next step."""
-        return (
-            name in self.running
-            and 0 < self.running[name].blocked_head == self._state.head < self._state.tail
-        )
+        failure = self.failures.get(name)
+        return bool(failure and failure.problem and self._context.get_time() < failure.retry_time)
 
     def is_deferred(self, name: str) -> bool:
         return name in self.running and self.running[name].is_deferred
 
-    def is_alternative_needed(self, name: str) -> bool:
-        """Return whether the stage of learner `name` should get another learner."""
-        migration = self.running.get(name)
-        return migration is not None and (migration.is_stalled or migration.is_slow)
+    def is_step_deferred(self, index: int) -> bool:
+        stage = self._fleet.stages[index]
+        copies = (self.running[worker.member.name] for worker in stage.learners if worker.is_live)
+        return len(stage.holders) == 1 and any(
+            copy.progress.estimate.copy_s and self._is_source_saturated(copy) for copy in copies
+        )
+
+    def list_idle_stages(self) -> list[int]:
+        """Return the stages that may soon need another learner."""
+        idle = (item for item in self.running.values() if item.idle_s > item.timeout_s / 2)
+        return sorted({migration.stage for migration in idle})
 
     def is_loading(self, worker: WorkerState) -> bool:
         """Return whether a learner is a restarted holder that makes progress with the state on its disk."""
@@ -164,34 +139,35 @@ class Migrations:
         return worker.is_live and member.has_unconfirmed_exit and has_state and idle_s < timeout_s
 
     def estimate_times_to_head(self, step_period_s: float) -> dict[str, float]:
-        estimates = (
-            (name, item.progress) for name, item in self.running.items() if item.progress.received_bytes
-        )
-        times_s = (
-            (name, progress.estimate.compute_time_to_head(step_period_s)) for name, progress in estimates
-        )
-        return {name: time_s for name, time_s in times_s if time_s < math.inf}
+        started = {name: item.progress for name, item in self.running.items() if item.progress.received_bytes}
+        times_s = {name: item.estimate.compute_time_to_head(step_period_s) for name, item in started.items()}
+        return {name: time_s for name, time_s in times_s.items() if time_s < math.inf}
 
     def get_statuses(self) -> tuple[MigrationStatus, ...]:
         running = (item for item in self.running.values() if item.is_reported and self._has_source(item))
         return (*self._ended, *(self._create_status(migration, None, False) for migration in running))
 
     def handle_member(self, member: Member) -> None:
-        name, migration = member.name, self.running.get(member.name)
-        failure = self._failures.get(name)
-        if failure is not None and (member.role is Role.HOLDER or member.incarnation != failure.incarnation):
-            del self._failures[name]
-        if member.role is Role.HOLDER and member.stage == self.get_last_stall(name).stage:
-            self._stalls.pop(name, None)
+        name, migration, now = member.name, self.running.get(member.name), self._context.get_time()
+        if self._incarnations.get(name, member.incarnation) != member.incarnation:
+            self.failures.pop(name, None)
+        elif name in self.failures and member.role is Role.HOLDER:
+            self.failures[name] = self.failures[name]._replace(problem=None)
         if migration is not None:
             if member.role is Role.LEARNER and member.migration_version == migration.member.migration_version:
                 return
             self._end_migration(self.running.pop(name), member)
         if member.role is Role.LEARNER and member.stage is not None:
-            now = self._context.get_time()
-            self.running[name] = Migration(
-                member, member.stage, self._state.head == 0, now, now, activity_time=now
-            )
+            self.running[name] = Migration(member, member.stage, self._state.head == 0, now, now, now, now)
+
+    def record_failure(self, member: Member, stage: int, problem: str | None = None) -> float:
+        """Return the time until the server counts as reliable again."""
+        old, now = self.failures.get(member.name), self._context.get_time()
+        repeat_count = 0 if old is None else old.repeat_count + (now >= old.retry_time)
+        cooldown_s = compute_backoff(TIMEOUTS.restart_s, repeat_count)
+        self.failures[member.name] = Failure(stage, now, repeat_count, now + cooldown_s, problem)
+        self._incarnations[member.name] = member.incarnation
+        return cooldown_s
 
     def record_progress(self, worker: WorkerState) -> None:
         migration, report = self.running.get(worker.member.name), worker.report
@@ -200,26 +176,26 @@ class Migrations:
         now = self._context.get_time()
         progress = migration.progress = report.progress
         migration.sources = progress.sources or migration.sources
-        activity = (progress.chunk_bytes, report.durable_version, report.counters.step_count)
+        was_unlinked = migration.is_unlinked
+        migration.is_unlinked = worker.version != NO_VERSION and not report.has_reached_neighbors
+        # The first chunks can take long on a slow link. Later ones count once they are written.
+        chunk_size = choose_chunk_size(self._get_state_bytes(migration))
+        first_bytes = min(progress.received_bytes, 2 * chunk_size)
+        activity = (first_bytes, progress.chunk_bytes, report.durable_version, report.counters.step_count)
         if activity != migration.activity and report.disk_error is None:
-            migration.activity, migration.activity_time, migration.active_time = activity, now, now
+            migration.activity, migration.activity_time = activity, now
+            if not (was_unlinked and migration.is_unlinked):
+                migration.active_time = now
         if progress.remaining_bytes < migration.lowest_remaining_bytes:
             migration.lowest_remaining_bytes, migration.converging_time = progress.remaining_bytes, now
 
     def handle_tick(self) -> None:
         min_time = self._context.get_time() - TIMEOUTS.max_backoff_s
-        self._stalls = {name: stall for name, stall in self._stalls.items() if stall.end_time > min_time}
+        self.failures = {name: item for name, item in self.failures.items() if item.retry_time > min_time}
         for name, migration in self.running.items():
-            self._check_copy_start(migration, self._fleet.workers[name])
-            if self._fleet.stages[migration.stage].is_short_of_holders():
-                migration.blocked_head = self._state.head
+            self._check_progress(migration, self._fleet.workers[name])
         for stage in {migration.stage for migration in self.running.values()}:
             self._defer_copies(stage)
-        for name, migration in self.running.items():
-            worker = self._fleet.workers[name]
-            migration.phase = max(
-                self._find_phase(migration, worker), self._find_link_phase(migration, worker)
-            )
 
     def check_invariants(self) -> None:
         learners = {worker.member.name for stage in self._fleet.stages for worker in stage.learners}
@@ -229,139 +205,100 @@ class Migrations:
         """Without a live holder, a source is another learner or a client that recovers the stage."""
         return bool(migration.progress.sources or self._fleet.stages[migration.stage].get_live_holders())
 
+    def _get_state_bytes(self, migration: Migration) -> int:
+        return self._context.manifest.stages[migration.stage].state_bytes
+
     def _estimate_load_time(self, migration: Migration) -> float:
         """Building, loading and syncing a state shows no progress, and takes about as long as a fast copy."""
-        return self._context.manifest.stages[migration.stage].state_bytes / ASSUMED_LINK_BYTES_PER_S
+        return self._get_state_bytes(migration) / ASSUMED_LINK_BYTES_PER_S
 
-    def _find_phase(self, migration: Migration, worker: WorkerState) -> MigrationPhase:
+    def _check_progress(self, migration: Migration, worker: WorkerState) -> None:
         """No time counts while the learner is offline, deferred, without a source, or waits at the head."""
-        head, now = self._state.head, self._context.get_time()
+        head, now, stage = self._state.head, self._context.get_time(), self._fleet.stages[migration.stage]
         can_initialize = not (head or self._state.settings.revision or self._context.job.initial_snapshot)
-        has_source = can_initialize or bool(self._fleet.stages[migration.stage].get_live_holders())
-        if not worker.is_live or not has_source or migration.is_deferred or worker.version >= head:
+        is_waiting = migration.is_deferred or (worker.version >= head and not migration.is_unlinked)
+        has_source = can_initialize or any(holder.is_responsive for holder in stage.holders)
+        if not worker.is_live or is_waiting or not has_source:
             migration.active_time = migration.converging_time = now
             migration.lowest_remaining_bytes = math.inf
-            return MigrationPhase.CONVERGING
-        load_s = self._estimate_load_time(migration)
-        idle_s = 0.0 if head == 0 else now - migration.active_time
-        unproductive_s = max(idle_s, (now - migration.converging_time) / DIVERGENCE_FACTOR) - load_s
-        if unproductive_s > TIMEOUTS.absence_s or migration.progress.is_abandoned:
-            return MigrationPhase.FAILED
-        return MigrationPhase.STALLED if unproductive_s > TIMEOUTS.trend_s else MigrationPhase.CONVERGING
+        has_checkpoint = worker.heartbeat is None or worker.heartbeat.disk_stage == migration.stage
+        needs_chunks = migration.progress is _NO_PROGRESS or migration.progress.estimate.copy_s > 0
+        is_awaited = head > 0 and needs_chunks and not has_checkpoint and stage.is_short_of_holders()
+        is_urgent = migration.is_unlinked or (is_awaited and not self._is_source_saturated(migration))
+        idle_s = now - migration.active_time if head or migration.is_unlinked else 0.0
+        idle_s = max(idle_s, (now - migration.converging_time) / DIVERGENCE_FACTOR)
+        migration.idle_s = idle_s if is_urgent else idle_s - self._estimate_load_time(migration)
+        is_first_attempt = worker.member.name not in self.failures
+        migration.timeout_s = (
+            URGENT_PROGRESS_TIMEOUT_S if is_urgent and is_first_attempt else PROGRESS_TIMEOUT_S
+        )
 
-    def _check_copy_start(self, migration: Migration, worker: WorkerState) -> None:
-        """A copy has not started while it has no source, or has received chunks and written none.
-
-        If the holder reaches no adjacent stage either, its link is the likely cause, not the learner.
-        """
-        holders, progress = self._fleet.stages[migration.stage].get_live_holders(), migration.progress
-        source = holders[0].report if len(holders) == 1 and self._state.head else None
-        is_awaited = source is not None and source.has_reached_neighbors and not migration.is_deferred
-        has_checkpoint = worker.heartbeat is not None and worker.heartbeat.disk_stage == migration.stage
-        chunk_size = choose_chunk_size(self._context.manifest.stages[migration.stage].state_bytes)
-        is_receiving = bool(progress.sources) and progress.received_bytes < 2 * chunk_size
-        has_started = bool(has_checkpoint or progress.chunk_bytes or is_receiving)
-        if is_awaited and not has_started:
-            migration.unstarted_s += TIMEOUTS.tick_s
-        else:
-            migration.unstarted_s = 0.0
-        repeat_count = self.get_last_stall(worker.member.name).repeat_count
-        timeout_s = compute_backoff(COPY_START_TIMEOUT_S, repeat_count)
-        migration.is_start_overdue = migration.unstarted_s > timeout_s
-        was_overdue = migration.has_failed_to_start or migration.is_start_overdue
-        migration.has_failed_to_start = was_overdue and not has_started
-
-    def _find_link_phase(self, migration: Migration, worker: WorkerState) -> MigrationPhase:
-        """A learner that cannot reach an adjacent stage is no replacement, even at the head."""
-        now, report = self._context.get_time(), worker.report
-        if (
-            not worker.is_live
-            or report is None
-            or worker.version == NO_VERSION
-            or report.has_reached_neighbors
-        ):
-            migration.unreachable_time = math.inf
-            return MigrationPhase.CONVERGING
-        migration.unreachable_time = min(migration.unreachable_time, now)
-        unreachable_s = now - migration.unreachable_time
-        if unreachable_s > TIMEOUTS.absence_s:
-            return MigrationPhase.FAILED
-        return MigrationPhase.STALLED if unreachable_s > TIMEOUTS.demotion_s else MigrationPhase.CONVERGING
+    def _is_source_saturated(self, migration: Migration) -> bool:
+        """Late heartbeats show that a holder's link is the limit, so another learner would be as slow."""
+        min_time = max(migration.start_time, self._context.get_time() - PROGRESS_TIMEOUT_S)
+        return any(holder.live_time > min_time for holder in self._fleet.stages[migration.stage].holders)
 
     def _defer_copies(self, index: int) -> None:
-        """A stage's only holder serves one learner first, since commits wait for the first copy to end.
-
-        A slow copy pauses while another learner's rate is measured, since either link can be the limit.
-        """
-        stage, waiting = self._fleet.stages[index], []
-        has_one_holder = len(stage.get_live_holders()) == 1
-        if has_one_holder and (candidates := list(filter(self._can_progress, stage.learners))):
-            min_bytes = min(self._get_remaining_bytes(self.running[w.member.name]) for w in candidates)
-            first = min(candidates, key=lambda worker: self._rank_learner(worker, min_bytes))
-            waiting = [
-                w for w in stage.learners if w is not first and (w in candidates or _has_disk_error(w))
-            ]
-            migration = self.running[first.member.name]
-            if not migration.progress.chunk_bytes and first.version == NO_VERSION:  # It may never start.
-                waiting = [
-                    w for w in waiting if _has_disk_error(w) or not self.running[w.member.name].is_slow
-                ]
-            if migration.progress.chunk_bytes and migration.progress.sources:
-                migration.exclusive_s += TIMEOUTS.tick_s
-        for worker in stage.learners:
-            migration = self.running[worker.member.name]
-            if not has_one_holder:
+        stage = self._fleet.stages[index]
+        now = self._context.get_time()
+        # Copies can delay the heartbeats of their source, which must not reorder them.
+        holders = [
+            worker for worker in stage.holders if worker.liveness.get_silent_s(now) < TIMEOUTS.demotion_s
+        ]
+        copies = [
+            self._describe_copy(worker, holders) for worker in stage.learners if self._can_progress(worker)
+        ]
+        deferred = find_deferred_copies(copies, len(holders)) if holders else []
+        if len(holders) == 1 and copies:
+            deferred += [worker.member.name for worker in stage.learners if _has_disk_error(worker)]
+        running = {copy.name for copy in copies}.difference(deferred)
+        for name in (worker.member.name for worker in stage.learners):
+            migration = self.running[name]
+            if len(holders) != 1 or self._is_source_saturated(migration):
                 migration.exclusive_s = 0.0
-            if worker in waiting and not migration.is_deferred:
-                self._context.environment.log_event("copy_deferred", worker=worker.member.name)
-            migration.is_deferred = worker in waiting
+            elif running == {name} and migration.progress.chunk_bytes and migration.progress.sources:
+                migration.exclusive_s += TIMEOUTS.tick_s
+            if name in deferred and not migration.is_deferred:
+                self._context.environment.log_event("copy_deferred", worker=name)
+            migration.is_deferred = name in deferred
 
     def _can_progress(self, worker: WorkerState) -> bool:
-        is_converging = not self.running[worker.member.name].is_stalled
         is_behind = worker.version < self._state.head
-        return worker.is_live and is_behind and is_converging and not _has_disk_error(worker)
+        is_stalled = self.running[worker.member.name].is_stalled
+        return worker.is_live and is_behind and not (is_stalled or _has_disk_error(worker))
 
-    def _rank_learner(self, worker: WorkerState, min_remaining_bytes: int) -> tuple[float, ...]:
+    def _describe_copy(self, worker: WorkerState, holders: list[WorkerState]) -> QueuedCopy:
         member, migration = worker.member, self.running[worker.member.name]
-        remaining_bytes = self._get_remaining_bytes(migration)
-        slow_copy_s = migration.progress.estimate.copy_s if migration.is_slow else 0.0
-        if remaining_bytes > min_remaining_bytes:
-            slow_copy_s *= MIN_SPEEDUP_FACTOR
-        (holder,) = self._fleet.stages[migration.stage].get_live_holders()
-        return (
-            slow_copy_s,
-            worker.host == holder.host,  # A copy on the holder's host completes no quorum.
-            migration.is_deferred,
-            member.drain is not None,
-            remaining_bytes,
-            -(member.link_mbps or 0.0),
+        return QueuedCopy(
+            name=member.name,
+            remaining_bytes=self._get_remaining_bytes(migration),
+            slow_copy_s=migration.progress.estimate.copy_s if migration.is_slow else 0.0,
+            is_on_source_host=all(worker.host == holder.host for holder in holders),
+            is_deferred=migration.is_deferred,
+            is_draining=member.drain is not None,
+            has_started=bool(migration.progress.chunk_bytes) or worker.version != NO_VERSION,
+            is_overdue=member.name in self.failures or migration.idle_s > URGENT_PROGRESS_TIMEOUT_S,
+            link_mbps=member.link_mbps or 0.0,
         )
 
     def _get_remaining_bytes(self, migration: Migration) -> int:
-        state_bytes = self._context.manifest.stages[migration.stage].state_bytes
-        return state_bytes if migration.progress is _NO_PROGRESS else migration.progress.remaining_bytes
+        is_heard = migration.progress is not _NO_PROGRESS
+        return migration.progress.remaining_bytes if is_heard else self._get_state_bytes(migration)
 
     def _end_migration(self, migration: Migration, member: Member) -> None:
         if migration.is_reported:
             ended_unix_s = self._context.environment.get_unix_time()
             self._ended.append(self._create_status(migration, ended_unix_s, member.role is Role.HOLDER))
-        is_removed = member.role is not Role.HOLDER and not member.is_retiring
-        if migration.is_stalled and is_removed and member.incarnation == migration.member.incarnation:
-            repeat_count = self.get_last_stall(member.name).repeat_count + 1
-            self._stalls[member.name] = Stall(migration.stage, self._context.get_time(), repeat_count)
-        has_problem = migration.is_stalled or migration.has_failed_to_start
-        is_replaced = has_problem and member.is_retiring and not member.drain
-        if is_replaced and migration.phase is MigrationPhase.CONVERGING:
-            # A short link drop makes a start overdue, so a cooldown would keep a healthy spare from a drain.
-            message = f"{member.name}: {migration.describe_failure()}"
-            self._context.report_incident("migration_failed", message)
-        elif is_replaced or (migration.phase is MigrationPhase.FAILED and member.role is not Role.HOLDER):
-            count = self._failures[member.name].repeat_count + 1 if member.name in self._failures else 0
-            problem, cooldown_s = migration.describe_failure(), compute_backoff(TIMEOUTS.restart_s, count)
-            retry_time = self._context.get_time() + cooldown_s
-            self._failures[member.name] = _Failure(member.incarnation, problem, count, retry_time)
-            message = f"{member.name}: {problem}; it gets no stage for {cooldown_s:.0f} s"
-            self._context.report_incident("migration_failed", message)
+        is_removed = member.role is not Role.HOLDER and member.incarnation == migration.member.incarnation
+        is_idle = migration.idle_s > URGENT_PROGRESS_TIMEOUT_S and not member.drain
+        if is_removed and (is_idle or migration.has_failed):
+            # A short link drop stalls a copy, so a cooldown would keep a healthy spare from a vacancy.
+            problem = migration.describe_failure()
+            cooldown_s = self.record_failure(
+                member, migration.stage, None if migration.is_converging else problem
+            )
+            cooldown = "" if migration.is_converging else f"; it gets no stage for {cooldown_s:.0f} s"
+            self._context.report_incident("migration_failed", f"{member.name}: {problem}{cooldown}")
 
     def _create_status(
         self, migration: Migration, ended_unix_s: float | None, is_completed: bool
@@ -372,7 +309,7 @@ class Migrations:
             stage=migration.stage,
             learner=member.name,
             sources=migration.sources,
-            state_bytes=self._context.manifest.stages[migration.stage].state_bytes,
+            state_bytes=self._get_state_bytes(migration),
             received_bytes=migration.progress.received_bytes,
             chunk_bytes=migration.progress.chunk_bytes,
             remaining_bytes=0 if is_completed else self._get_remaining_bytes(migration),

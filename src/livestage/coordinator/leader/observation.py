@@ -7,11 +7,11 @@ from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.fleet import WorkerState
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.members import DrainKind, Member
-from livestage.coordinator.placement.roster import CopyState, Roster, Server
+from livestage.coordinator.placement.roster import Roster, Server, count_hosts
 from livestage.coordinator.readiness import has_disk_problem
 from livestage.protocol.job import JobManifest
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role
-from livestage.protocol.quorum import get_host
+from livestage.protocol.quorum import QUORUM_SIZE, get_host
 
 LINK_SAMPLE_BYTES = 256 << 20
 """A copy of this size reaches the rate of its link."""
@@ -21,11 +21,16 @@ MIN_RATE_INCREASE_FACTOR = 1.5
 def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int, now: float) -> Server:
     member, heartbeat, report = worker.member, worker.heartbeat, worker.report
     server = Server(member, worker.is_live, worker.liveness.get_silent_s(now))
-    server.is_cooling_down = migrations.is_cooling_down(member.name)
-    server.is_replacement_pending = migrations.is_replacement_pending(member.name)
-    server.last_stall_stage, server.last_stall_time, _ = migrations.get_last_stall(member.name)
+    server.live_s = now - worker.live_time
+    if (failure := migrations.failures.get(member.name)) is not None:
+        server.failure, server.is_reliable = failure, now >= failure.retry_time
+        server.is_cooling_down = migrations.is_cooling_down(member.name)
     if (migration := migrations.running.get(member.name)) is not None and heartbeat is not None:
-        server.copy = CopyState(migration.progress.chunk_bytes, migration.is_stalled, migration.is_deferred)
+        server.written_bytes, server.is_deferred = migration.progress.chunk_bytes, migration.is_deferred
+        server.is_stalled, server.is_slow = (
+            migration.is_stalled,
+            migration.is_slow and not migration.is_stalled,
+        )
     if heartbeat is None:
         server.is_refused = member.role is Role.SPARE  # Nothing is known of its disk or fingerprint yet.
     else:
@@ -33,7 +38,6 @@ def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int
     if member.stage is not None:
         server.has_state = member.role is Role.HOLDER or worker.needed_version != NO_VERSION or not heartbeat
         server.has_lost_state = worker.has_lost_state
-        server.is_stalled = migrations.is_alternative_needed(member.name)
         server.membership_version = 0 if report is None else report.membership_version
         server.has_reached_neighbors = report is not None and report.has_reached_neighbors
     return server
@@ -42,7 +46,6 @@ def observe_worker(worker: WorkerState, migrations: Migrations, stage_count: int
 def observe_learner(server: Server, report: Heartbeat, stage: int, committer: Committer, term: int) -> None:
     if report.progress is not None and report.progress.estimate.copy_s > 0:
         server.copy_sources = report.progress.sources
-        server.lacks_copy_source = not server.copy_sources and report.disk_stage is None
     server.is_state_obsolete = report.progress is not None and report.progress.is_state_obsolete
     if report.durable_version != NO_VERSION:
         server.version, server.base_version = report.durable_version, report.base_version
@@ -51,6 +54,14 @@ def observe_learner(server: Server, report: Heartbeat, stage: int, committer: Co
         server.is_verified = is_reachable and report.durable_digest == committer.get_state_digest(
             stage, server.version
         )
+
+
+def observe_dial_failure(roster: Roster, server: Server) -> None:
+    """Its link may be down, so a stage that is short of holders counts on it only once it has a chunk."""
+    server.is_dialable = server.is_reliable = False
+    server.is_effective &= server.member.role is not Role.HOLDER
+    if server.is_stateless_learner and not (server.written_bytes or server.is_stalled):
+        server.is_slow = count_hosts(roster.get_stage(server).get_staying_holders()) < QUORUM_SIZE
 
 
 def record_link_rate(roster: Roster, learner: Server, heartbeat: Heartbeat, manifest: JobManifest) -> None:
@@ -70,7 +81,6 @@ def observe_shards(roster: Roster, stage: int, holders: list[WorkerState], assig
         name = worker.member.name
         server = roster.servers[name]
         server.has_shard, server.is_departing = name in needed_holders, assignments.is_departing(name)
-        server.can_vote = assignments.can_vote(worker)
         server.is_late |= assignments.is_avoided(name)
 
 
@@ -93,7 +103,8 @@ def register_worker(roster: Roster, name: str, heartbeat: Heartbeat) -> None:
             zone=heartbeat.zone,
             is_permanent=heartbeat.is_permanent,
             incarnation=heartbeat.incarnation,
-        )
+        ),
+        live_s=0.0,
     )
     _observe_heartbeat(server, heartbeat, len(roster.stages))
     roster.add_server(server)
@@ -126,4 +137,4 @@ def _observe_heartbeat(server: Server, heartbeat: Heartbeat, stage_count: int) -
         server.disk_stage = heartbeat.disk_stage
     is_holder = server.member.role is Role.HOLDER  # With a stalled disk, it is replaced because it lags.
     server.has_disk_error = heartbeat.disk_error is not None if is_holder else has_disk_problem(heartbeat)
-    server.is_refused = heartbeat.refusal is not None
+    server.is_refused, server.dial_results = heartbeat.refusal is not None, heartbeat.dial_results

@@ -12,7 +12,7 @@ from livestage.coordinator.leader.controls import get_learning_rate_scale
 from livestage.coordinator.leader.fleet import WorkerState, count_hosts
 from livestage.coordinator.leader.term import Leader
 from livestage.coordinator.members import DrainKind
-from livestage.coordinator.placement.planner import find_replacement_delays
+from livestage.coordinator.placement.desired_state import find_replacement_delays
 from livestage.coordinator.readiness import STALLED_DISK_PROBLEM
 from livestage.protocol.messages import Role, WorkerCounters
 from livestage.protocol.quorum import QUORUM_SIZE
@@ -164,6 +164,9 @@ def _create_worker_status(
     leader: Leader, worker: WorkerState, problem: str | None, replacement_delay_s: float | None
 ) -> WorkerStatus:
     member, heartbeat, term = worker.member, worker.heartbeat, leader.state.term
+    if leader.reachability.is_undialable(member.name):
+        cause = f"its peers cannot dial {member.address}: check its address, firewall and port forwarding"
+        problem = cause if problem is None else f"{problem}, and {cause}"
     if heartbeat is not None:
         problem = STALLED_DISK_PROBLEM if heartbeat.is_disk_stalled else problem
         problem = heartbeat.refusal or heartbeat.disk_error or problem

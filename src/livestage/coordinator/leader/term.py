@@ -19,12 +19,13 @@ from livestage.coordinator.leader.committer import Committer, VoteCheck, VotePha
 from livestage.coordinator.leader.compute_upgrade import ComputeUpgrade
 from livestage.coordinator.leader.controls import PIPELINE_DEPTH, Controls, get_last_runnable_step
 from livestage.coordinator.leader.coordinator_changes import CoordinatorChanges
-from livestage.coordinator.leader.extra_holders import ExtraHolders
+from livestage.coordinator.leader.effectiveness import Effectiveness
 from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.health import Health
 from livestage.coordinator.leader.membership import Membership, MembershipChange
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.progress import add_commit
+from livestage.coordinator.leader.reachability import Reachability
 from livestage.coordinator.leader.reruns import Reruns
 from livestage.coordinator.leader.retraining import Retrainer
 from livestage.coordinator.leader.revisions import Revisions
@@ -92,7 +93,8 @@ class Leader:
         )
         self.assignments = Assignments(context, state, self.fleet, self.clock, self.committer, self.health)
         self._reruns = Reruns(context, state, self.fleet)
-        self._extra_holders = ExtraHolders(
+        self.reachability = Reachability(context, self.fleet)
+        self._effectiveness = Effectiveness(
             context, state, self.fleet, self.clock, self.committer, self.migrations, self.health
         )
         self.membership = Membership(
@@ -102,7 +104,8 @@ class Leader:
             self.clock,
             self.committer,
             self.migrations,
-            self._extra_holders,
+            self._effectiveness,
+            self.reachability,
             self.assignments,
             self.revisions,
         )
@@ -116,6 +119,8 @@ class Leader:
             self.throttle,
             self.assignments,
             self._reruns,
+            self._effectiveness,
+            self.reachability,
             self.revisions,
         )
         self._pending = pending
@@ -166,6 +171,7 @@ class Leader:
             return
         self._apply_vote_checks(self.committer.handle_vote(sender, worker.member.stage, vote))
         self.assignments.handle_vote(sender, vote)
+        self._effectiveness.handle_vote(sender, worker.member.stage, vote)
         if vote.step > self.state.head:
             if self.committer.has_enough_votes():
                 self.writer.request_write()
@@ -184,12 +190,12 @@ class Leader:
             self.membership.request_pass()
         self.sequencer.handle_tick()
         self._apply_vote_checks(
-            self.committer.handle_tick(step_time_s, self._extra_holders.is_copy_awaited())
+            self.committer.handle_tick(step_time_s, self._effectiveness.is_copy_awaited())
         )
         self.migrations.handle_tick()
         self.throttle.handle_tick(self.state.head)
         halt = self.health.handle_tick(self._get_batch(self.state.head + 1) is not None)
-        self._extra_holders.handle_tick(halt)
+        self._effectiveness.handle_tick(halt)
         self._reruns.handle_tick()
         self.compute_upgrade.handle_tick()
         self.revisions.handle_tick()
@@ -197,7 +203,7 @@ class Leader:
         self._retrainer.submit_batches()
         self._report_missed_deadlines()
         self._add_runnable_steps()
-        self._views.publish_members()
+        self._views.publish_members(self.reachability.update_targets(self.migrations.list_idle_stages()))
         self.writer.request_write()
 
     def list_slow_stages(self) -> tuple[int, ...]:
@@ -223,6 +229,7 @@ class Leader:
         for name, step, is_faulty in vote_checks:
             if is_faulty:
                 self.membership.request_quarantine(name, step)
+                self._effectiveness.handle_faulty_vote(name)
             else:
                 self.fleet.record_matching_vote(name, step, is_late=step <= recent_head)
 
@@ -322,7 +329,7 @@ class Leader:
         elif self.committer.phase is VotePhase.RERUN_DUE:
             draft.counters[schema.GENERATION_KEY] = state.generation + 1
             draft.on_applied.append(self.committer.handle_rerun)
-        elif self._extra_holders.is_rerun_due():
+        elif self._effectiveness.is_rerun_due():
             draft.counters[schema.GENERATION_KEY] = state.generation + 1
         return bool(draft.counters)
 
@@ -371,7 +378,7 @@ class Leader:
         self._replica.add_records([record])
         self._apply_vote_checks(self.committer.handle_commit(record))
         self.assignments.handle_commit(record)
-        self._extra_holders.handle_commit(self.clock.step_time_s or 0.0)
+        self._effectiveness.handle_commit()
         if self.throttle.delay_s:
             self.context.environment.call_later(self.throttle.delay_s, self._publish_steps)
         if any(worker.member.drain for stage in self.fleet.stages for worker in stage.holders):
@@ -382,7 +389,6 @@ class Leader:
         self.fleet.apply_members(change.changed, change.removed)
         for member in change.changed:
             self.migrations.handle_member(member)
-            self._extra_holders.handle_member(member)
         self.membership.handle_change(change)
         self._views.publish_members([*(member.name for member in change.changed), *change.removed])
 

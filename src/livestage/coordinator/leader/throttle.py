@@ -17,7 +17,7 @@ from livestage.coordinator.leader.deadlines import (
     should_hold_head,
 )
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
-from livestage.coordinator.leader.migrations import MigrationPhase, Migrations
+from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.protocol.catch_up import CatchUpEstimate
 from livestage.protocol.messages import NO_VERSION
@@ -184,8 +184,8 @@ class Throttle:
         return [self._migrations.running[worker.member.name].progress.estimate for worker in learners]
 
     def _is_catching_up(self, worker: WorkerState) -> bool:
-        is_converging = self._migrations.get_phase(worker.member.name) is MigrationPhase.CONVERGING
-        return worker.is_live and worker.member.drain is None and is_converging
+        copy = self._migrations.running[worker.member.name]  # A deferred one has measured no rate.
+        return worker.is_live and worker.member.drain is None and copy.is_converging and not copy.is_deferred
 
 
 def _has_replaced_leaver(stage: StageWorkers) -> bool:

@@ -4,11 +4,15 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.controls import create_step_spec
+from livestage.coordinator.leader.effectiveness import Effectiveness
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
 from livestage.coordinator.leader.migrations import Migrations
+from livestage.coordinator.leader.reachability import Reachability
 from livestage.coordinator.leader.replica_order import order_replicas
 from livestage.coordinator.leader.reruns import Reruns
 from livestage.coordinator.leader.revisions import Revisions
@@ -26,9 +30,12 @@ from livestage.protocol.timeouts import TIMEOUTS
 
 class _StageView(NamedTuple):
     peers: tuple[Peer, ...] = ()
+    sources: tuple[Peer, ...] = ()
+    """`peers` for the adjacent stages, which avoid one holder of a tie, so that their own ties show."""
     is_step_slow: bool = False
     restarting_holders: tuple[str, ...] = ()
     is_short_of_holders: bool = False
+    is_step_deferred: bool = False
     deferred_learners: tuple[str, ...] = ()
     migration_version: int = 0
     """The newest of the stage. Its members confirm an exit by reporting a view that follows it."""
@@ -70,6 +77,8 @@ class Views:
         throttle: Throttle,
         assignments: Assignments,
         reruns: Reruns,
+        effectiveness: Effectiveness,
+        reachability: Reachability,
         revisions: Revisions,
     ) -> None:
         self._context = context
@@ -80,6 +89,8 @@ class Views:
         self._throttle = throttle
         self._assignments = assignments
         self._reruns = reruns
+        self._effectiveness = effectiveness
+        self._reachability = reachability
         self._revisions = revisions
         self._step_assignments: dict[int, tuple[StepAssignment, ...]] = {}
         self._priority_stages: set[int] = set()
@@ -158,13 +169,19 @@ class Views:
         floor = self._state.progress.retention_floor
         previous = self._stages.get(index, _StageView())
         is_slow = is_step_slow(stage, self._state.head, self._assignments.get_next_assignment(index))
+        peers = tuple(_create_peer(w, floor) for w in order_replicas(stage, recent_head) + stage.learners)
+        tied_name = (
+            self._effectiveness.tied_holders.get(index) if self._context.job.data_parallel_size == 1 else None
+        )
         return _StageView(
-            tuple(
-                _create_peer(worker, floor) for worker in order_replicas(stage, recent_head) + stage.learners
-            ),
+            peers,
+            tuple(replace(p, is_responsive=False) if p.name == tied_name else p for p in peers)
+            if tied_name
+            else peers,
             is_slow,
             list_restarting_holders(stage, self._state.head, is_slow, previous.restarting_holders),
             stage.is_short_of_holders(),
+            self._migrations.is_step_deferred(index),
             tuple(filter(self._migrations.is_deferred, (worker.member.name for worker in stage.learners))),
             max((w.member.migration_version for w in stage.learners + stage.former_members), default=0),
             self._context.readiness.get_stage_probe(index),
@@ -196,9 +213,9 @@ class Views:
             retention_floor=state.progress.retention_floor,
             learner_floor=NO_VERSION if stage is None else self._learner_floors[stage],
             is_urgent=own.is_short_of_holders and member.role is Role.LEARNER,
-            upstream=upstream.peers,
+            upstream=upstream.sources,
             members=own.peers,
-            downstream=downstream.peers,
+            downstream=downstream.sources,
             step_time_s=self._clock.step_time_s or 0.0,
             step_period_s=self._clock.step_period_s,
             assignments=() if stage is None else self._step_assignments[stage],
@@ -213,7 +230,9 @@ class Views:
             is_step_slow=own.is_step_slow,
             probe=own.probe,
             should_restart_call=member.name in own.restarting_holders,
+            is_step_deferred=own.is_step_deferred and member.role is Role.HOLDER,
             is_copy_deferred=member.name in own.deferred_learners,
+            dial_targets=self._reachability.targets.get(member.name, ()),
             has_learner_priority=stage in self._priority_stages,
             drain_time_left_s=own.drain_deadline
             and own.drain_deadline - self._context.environment.get_unix_time(),

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from livestage.coordinator.placement.roster import Roster, Server, StageServers, count_hosts
 from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.quorum import QUORUM_SIZE
-from livestage.protocol.timeouts import TIMEOUTS
+from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS
 
 LINK_CLASS_RATIO = 3.0
 """Links whose rates differ by less than about this factor do not change the replica order."""
@@ -25,6 +25,8 @@ class VersionLimits:
     """A holder before this version lags too far."""
     blocking_version: int
     """A holder before this version has blocked a floor that a learner waits for, for too long."""
+    running_s: float = 0.0
+    """For how long the step after the head has run."""
 
 
 def is_ready(learner: Server, stage: StageServers, roster: Roster, limits: VersionLimits) -> bool:
@@ -36,6 +38,7 @@ def is_ready(learner: Server, stage: StageServers, roster: Roster, limits: Versi
     if learner.version < (limits.recent_version if stage.get_live_holders() else roster.head):
         return False
     is_replacement = learner.member.drain is None and learner.has_reached_neighbors
+    is_replacement &= not _should_copy_again(learner, roster, limits)
     return learner.is_live and (is_replacement or stage.is_short_of_holders())
 
 
@@ -66,6 +69,15 @@ def confirm_exits(roster: Roster) -> None:
                 roster.update_member(server, None, exit_head=NO_VERSION)
 
 
+def _should_copy_again(learner: Server, roster: Roster, limits: VersionLimits) -> bool:
+    """A holder that starts a long step late stays as late. A fast copy after the next commit avoids that."""
+    max_lag_s = TIMEOUTS.demotion_s
+    is_late = learner.version < roster.head or limits.running_s > max_lag_s
+    has_time = roster.unix_time - learner.member.migration_time < 2 * roster.step_time_s
+    is_worthwhile = roster.copy_s < max_lag_s < roster.step_time_s / OVERDUE_STEP_FACTOR
+    return is_late and has_time and is_worthwhile and not roster.is_step_blocked
+
+
 def _list_successors(stage: StageServers, head: int) -> list[Server]:
     """Return the live members from which the stage can continue."""
     learners = [s for s in stage.learners if s.is_live and s.is_verified and s.version == head]
@@ -86,6 +98,9 @@ def _find_demotion_cause(
     is_lagging = holder.is_live and holder.version < limits.demotion_version and not is_halted
     if is_lagging and count_hosts(s for s in stage.get_live_holders() if s is not holder) >= QUORUM_SIZE:
         return "holder_demoted_for_lag"
+    is_stuck = roster.is_step_blocked and not holder.is_effective and holder.version < limits.recent_version
+    if is_stuck and any(other.version == roster.head for other in stage.get_live_holders()):
+        return "holder_demoted_for_lag"  # Only a learner can replace its state by a copy.
     return None
 
 
@@ -100,7 +115,7 @@ def _promote_learner(roster: Roster, stage: StageServers, learner: Server) -> No
         replica_index=last_index + 1,
         exit_head=NO_VERSION,
     )
-    learner.is_stalled = False
+    learner.is_stalled = learner.is_slow = False
     if not roster.is_sharded:
         _order_replicas(roster, stage)
 

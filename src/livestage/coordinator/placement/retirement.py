@@ -1,4 +1,4 @@
-"""Takes members out of their stages: those that drain, and those beyond the target.
+"""Takes members out of their stages: those that drain, and those that the reconciler gives up.
 
     member -> retiring -> released | spare        retiring -> learner, if the stage needs it after all
 
@@ -6,12 +6,12 @@ The holders that seem live may have just crashed. A retiring server therefore ke
 called safe to take, until holders on `QUORUM_SIZE` hosts have reported after its retirement was stored.
 """
 
-from collections import Counter
+from collections.abc import Iterable
 
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement.roster import Roster, Server, StageServers, count_hosts
 from livestage.protocol.messages import NO_VERSION, Role
-from livestage.protocol.quorum import QUORUM_SIZE, get_host
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS
 
 ABSENT_SPARE_TIMEOUT_S = 7 * 86400.0
@@ -65,19 +65,31 @@ def find_confirming_hosts(retiring: Server, stage: StageServers) -> set[str]:
     }
 
 
-def trim_surplus(roster: Roster, is_step_running: bool = False) -> None:
-    if roster.is_halted():
-        return
-    for index, stage in enumerate(roster.stages):
-        if not roster.has_state_to_keep(stage) or not stage.is_short_of_holders():
-            staying = stage.get_staying_holders()
-            is_full = len(staying) >= roster.get_target(index) and count_hosts(staying) >= QUORUM_SIZE
-            _trim_learners(roster, stage, is_full and index not in roster.stuck_stages)
-            if is_full and not is_step_running:
-                _trim_holders(roster, stage, roster.get_target(index))
+def retire_surplus(roster: Roster, servers: Iterable[Server], is_step_running: bool = False) -> None:
+    for server in servers:
+        stage = roster.get_stage(server)
+        if stage.is_short_of_holders() and roster.has_state_to_keep(stage):
+            continue
+        if server.member.role is Role.LEARNER:
+            roster.retire_member(server, "learner_cancelled" if server.is_live else "offline_learner_removed")
+        elif server.member.role is Role.RELEASED:
+            roster.update_member(server, None, stage=None, last_version=NO_VERSION)
+        elif not is_step_running and roster.can_retire(server) and roster.request_departure(server):
+            roster.retire_member(server, "holder_retired" if server.is_effective else "holder_replaced")
     for server in list(roster.servers.values()):
         if server.member.role is Role.SPARE and server.silent_s > ABSENT_SPARE_TIMEOUT_S:
             roster.remove_server(server)
+
+
+def can_move(server: Server, roster: Roster) -> bool:
+    """Return whether its stage keeps the head on `QUORUM_SIZE` hosts, or as many as it has, without it."""
+    stage = roster.get_stage(server)
+    if not roster.has_state_to_keep(stage) or server.is_stateless_learner:
+        return True
+    holders = stage.get_staying_holders()
+    current = [holder for holder in holders if holder is not server and holder.version >= roster.head]
+    has_copies = count_hosts(current) >= min(QUORUM_SIZE, count_hosts(holders))
+    return not roster.is_retirement_blocked(server) and (server.member.role is Role.LEARNER or has_copies)
 
 
 def _may_have_state(learner: Server) -> bool:
@@ -172,49 +184,3 @@ def _transfer_replica_index(leaver: Server, roster: Roster) -> None:
     holders = sorted(roster.get_stage(leaver).holders, key=lambda s: s.member.replica_index)
     if len(holders) > QUORUM_SIZE and holders[0] is leaver and not roster.is_sharded:
         roster.update_member(holders[QUORUM_SIZE], None, replica_index=leaver.member.replica_index)
-
-
-def _trim_learners(roster: Roster, stage: StageServers, is_full: bool) -> None:
-    for server in stage.learners + stage.former_members:
-        timeout_s = TIMEOUTS.absence_s if is_full else TIMEOUTS.max_backoff_s
-        is_gone = not server.is_live and server.silent_s > (
-            timeout_s if server.has_state else TIMEOUTS.demotion_s
-        )
-        is_needed = server.is_replacement_pending and not (server.copy and server.copy.is_stalled)
-        if server.member.role is Role.RELEASED and is_gone:
-            roster.update_member(server, None, stage=None, last_version=NO_VERSION)
-        elif server.member.role is Role.LEARNER and is_gone:
-            roster.retire_member(server, "offline_learner_removed")
-        elif server.member.role is Role.LEARNER and is_full and server.is_live and not is_needed:
-            roster.retire_member(server, "learner_cancelled")
-
-
-def _trim_holders(roster: Roster, stage: StageServers, target: int) -> None:
-    staying = stage.get_staying_holders()
-    surplus = [s for s in stage.get_live_holders() if s.has_disk_error and s.member.drain is None]
-    if len(staying) > target:
-        zone_counts = Counter(server.member.zone for server in staying)
-        host_counts = Counter(server.host for server in staying)
-        address_host_counts = Counter(get_host(server.member.address) for server in staying)
-        # A holder that is cut off from its neighbors follows the head through step records, but too late.
-        needs_both_voters = len(staying) == QUORUM_SIZE + 1
-        surplus.append(
-            max(
-                (s for s in staying if host_counts[s.host] > 1 or len(host_counts) > QUORUM_SIZE),
-                key=lambda s: (
-                    not s.has_reached_neighbors,
-                    s.is_departing,
-                    s.version < roster.head - 1,
-                    needs_both_voters and not s.is_head_voter,
-                    s.is_late,
-                    address_host_counts[get_host(s.member.address)],
-                    zone_counts[s.member.zone],
-                    not s.member.is_permanent,
-                    s.member.failure_count,
-                    s.member.replica_index,
-                ),
-            )
-        )
-    for server in surplus:
-        if roster.can_retire(server) and roster.request_departure(server):
-            roster.retire_member(server, "holder_retired")

@@ -1,10 +1,10 @@
 """A working copy of the membership, with what the leader has observed of each worker.
 
-The rules in `promotion.py`, `retirement.py` and `planner.py` read a roster, and nothing else.
+The rules in `promotion.py`, `retirement.py` and `reconciler.py` read a roster, and nothing else.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -14,16 +14,17 @@ from livestage.coordinator.members import Member
 from livestage.protocol.errors import InvariantError
 from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.quorum import QUORUM_SIZE, get_host
-from livestage.protocol.timeouts import TIMEOUTS
 
 
-class CopyState(NamedTuple):
-    """A learner's copy under its current assignment."""
+class Failure(NamedTuple):
+    """A server's last assignment that ended because of the server."""
 
-    written_bytes: int
-    is_stalled: bool
-    """Unlike `Server.is_stalled`, false for a copy that is only slow."""
-    is_deferred: bool
+    stage: int
+    end_time: float
+    repeat_count: int
+    retry_time: float
+    problem: str | None
+    """If set, the server fills no vacancy before `retry_time`, unless commits need it."""
 
 
 @dataclass(slots=True, eq=False)
@@ -40,13 +41,16 @@ class Server:
     has_state: bool = False
     """The worker has, or had when it was last heard, some of its stage's state."""
     has_lost_state: bool = False
-    is_head_voter: bool = False
-    """The commit of the head counted this holder's vote, so the holder gets its inputs in time."""
+    is_effective: bool = True
+    """False for a holder whose work does not reach commits, or that its peers cannot dial."""
+    is_dialable: bool = True
+    dial_results: Mapping[str, bool] = field(default_factory=dict)
+    """Whether this worker could dial each of those peers."""
+    live_s: float = math.inf
+    """Since the worker was last silent."""
     is_late: bool = False
     usual_busy_s: float = 0.0
     """A holder's time for one shard and the update, or 0 before it is known."""
-    can_vote: bool = True
-    """False for a holder in a job with shards that is live but completes no step."""
     has_shard: bool = False
     """The holder has a shard in a step that views list."""
     is_departing: bool = False
@@ -62,25 +66,35 @@ class Server:
     has_disk_error: bool = False
     is_refused: bool = False
     is_cooling_down: bool = False
+    written_bytes: int = 0
+    """Of a learner's copy."""
+    is_deferred: bool = False
     is_stalled: bool = False
     """A learner has made no progress for so long that the stage needs another."""
-    lacks_copy_source: bool = False
-    """This learner has no checkpoint, and no peer offers the rest of its copy."""
+    is_slow: bool = False
+    """A learner's copy would miss its deadline, so the stage tries another."""
     is_state_obsolete: bool = False
     """This learner's disk ends below the retention floor, so it cannot restore its stage."""
-    is_replacement_pending: bool = False
-    """A step waits, and none has committed since this learner's stage lacked a second holder."""
-    copy: CopyState | None = None
-    last_stall_stage: int | None = None
-    last_stall_time: float = -math.inf
-    """From which stage and when this server was recently removed with a stalled copy. Only orders servers."""
+    failure: Failure | None = None
+    is_reliable: bool = True
+    """Peers can dial it, and its last failure is old enough for a copy that no stage needs yet."""
     host: str = ""
     """Workers with equal values count as one copy. `Roster.add_server` sets it."""
+    address_host: str = ""
+    """The real host, also if each worker counts as a server."""
 
     @property
     def is_staying(self) -> bool:
         """Whether the stage can count on this member."""
-        return self.is_live and self.member.drain is None and not (self.has_disk_error or self.is_stalled)
+        has_problem = self.has_disk_error or self.is_stalled or self.is_slow
+        return self.is_live and self.member.drain is None and not has_problem
+
+    @property
+    def is_stateless_learner(self) -> bool:
+        """Whether its stage loses no checkpoint if another stage deletes its files."""
+        member = self.member
+        has_checkpoint = self.disk_stage == member.stage and not self.is_state_obsolete
+        return member.role is Role.LEARNER and not (has_checkpoint or member.has_unconfirmed_exit)
 
 
 def count_hosts(servers: Iterable[Server]) -> int:
@@ -132,7 +146,6 @@ class Roster:
         has_proposal: bool = False,
         version: int = 1,
         unix_time: float = 0.0,
-        extra_holders: dict[int, int] | None = None,
         shard_count: int = 1,
         leading_count: int = QUORUM_SIZE,
         step_time_s: float = 0.0,
@@ -145,6 +158,8 @@ class Roster:
         self.leading_count = leading_count
         """With fewer holders in a stage, steps are slower or do not commit."""
         self.step_time_s = step_time_s
+        self.copy_s = 0.0
+        """The expected time from a learner's assignment to its promotion."""
         self.head = head
         self.retention_floor = retention_floor
         self.can_create_state = not (head or has_initial_snapshot or has_revision)
@@ -152,16 +167,12 @@ class Roster:
         self._has_proposal = has_proposal
         self.version = version
         self.unix_time = unix_time
-        self.extra_holders = extra_holders or {}
-        """Holders beyond `holders_per_stage`, for stages that are stuck."""
         self._has_hosts_for_quorums = has_hosts_for_quorums
-        self.donor_stage: int | None = None
-        """It gets a further holder, so that it can give one to a stage that lacks a second host."""
+        self.is_step_blocked = False
+        """The next step has lacked holders, so no member is surplus before its commit."""
         self.servers: dict[str, Server] = {}
         self.stages = [StageServers() for _ in range(stage_count)]
         self.recovering_stages: set[int] = set()
-        self.stuck_stages: set[int] = set()
-        """Those that got an extra holder for the running step."""
         self.growing_stages: set[int] = set()
         """Those for which placement has a server, which may still have to leave another stage."""
         self.departure_requests: set[str] = set()
@@ -172,7 +183,8 @@ class Roster:
 
     def add_server(self, server: Server) -> None:
         member = server.member
-        server.host = get_host(member.address) if self._has_hosts_for_quorums else member.name
+        server.address_host = get_host(member.address)
+        server.host = server.address_host if self._has_hosts_for_quorums else member.name
         self.servers[member.name] = server
         if server.member.stage is not None:
             self.stages[server.member.stage].get_group(server.member.role).append(server)
@@ -180,9 +192,6 @@ class Roster:
     def remove_server(self, server: Server) -> None:
         del self.servers[server.member.name]
         self._leave_stage(server)
-
-    def get_target(self, stage: int) -> int:
-        return self.holders_per_stage + self.extra_holders.get(stage, 0) + (stage == self.donor_stage)
 
     def get_stage(self, server: Server) -> StageServers:
         if server.member.stage is None:
@@ -204,61 +213,6 @@ class Roster:
 
     def is_stage_lost(self, stage: StageServers) -> bool:
         return self.head > 0 and not stage.get_live_holders()
-
-    def is_unusable_learner(self, server: Server) -> bool:
-        """Return whether `server` cannot help its lost stage, while another stage is losing all its members.
-
-        A stage whose holder is only paused, or reads its disk, soon needs `server` itself.
-        """
-        member = server.member
-        lacks_state = server.lacks_copy_source or (server.is_state_obsolete and not server.copy_sources)
-        if not lacks_state or member.has_unconfirmed_exit or member.role is not Role.LEARNER:
-            return False
-        stage = self.get_stage(server)
-        copies = stage.holders + [
-            s for s in stage.learners if s.disk_stage == member.stage and not s.is_state_obsolete
-        ]
-        return (
-            self.is_stage_lost(stage)
-            and all(other.silent_s >= TIMEOUTS.trend_s for other in copies)
-            and any(map(self._is_stage_reclaimed, self.stages))
-        )
-
-    def list_surplus_learners(self, index: int) -> list[Server]:
-        """Return the idle alternatives of a stage that commits wait for, the most advanced first.
-
-        The stage keeps its running copies, the most advanced ones that it needs, and every checkpoint.
-        """
-        stage = self.stages[index]
-        if self.head == 0 or index in self.recovering_stages or len(stage.get_live_holders()) > 1:
-            return []
-        copies = {
-            s: s.copy
-            for s in stage.learners
-            if s.copy is not None and s.is_live and not (s.member.drain or s.has_disk_error)
-        }
-        retried = {s for s in copies if s.last_stall_stage == index and not copies[s].written_bytes}
-        stalled = retried | {s for s in copies if copies[s].is_stalled}
-        learners = sorted(
-            copies, key=lambda s: (-copies[s].written_bytes, s in stalled, s.member.migration_version)
-        )
-        has_holder = any(not holder.member.drain for holder in stage.get_live_holders() or stage.holders)
-        is_lost = self.is_stage_lost(stage)
-        return [
-            s
-            for s in learners[QUORUM_SIZE - has_holder :]
-            if (s.lacks_copy_source if is_lost else s in stalled or copies[s].is_deferred)
-            and s.disk_stage != index
-            and not s.member.has_unconfirmed_exit
-        ]
-
-    def is_surplus_learner(self, server: Server) -> bool:
-        return server.member.stage is not None and server in self.list_surplus_learners(server.member.stage)
-
-    def _is_stage_reclaimed(self, stage: StageServers) -> bool:
-        """Return whether `stage` has no staying member, and a live holder whose drain has a deadline."""
-        has_deadline = any(server.member.drain_deadline is not None for server in stage.get_live_holders())
-        return has_deadline and not stage.list_staying_members()
 
     def is_replaying_for_proposal(self, server: Server) -> bool:
         """Return whether `server`, even if it refuses the job, must show that it can rebuild a lost stage."""
@@ -306,8 +260,8 @@ class Roster:
         if stage != server.member.stage:
             self.update_member(server, None, last_version=NO_VERSION, exit_head=NO_VERSION)
         self._make_learner(server, event, stage=stage, epoch=self.version)
-        server.version, server.is_verified, server.is_stalled = NO_VERSION, False, False
-        server.copy = None
+        server.version, server.written_bytes = NO_VERSION, 0
+        server.is_verified = server.is_stalled = server.is_slow = server.is_deferred = False
 
     def demote_holder(self, server: Server, event: str | None) -> None:
         self._record_exit(server)

@@ -4,7 +4,7 @@ import pytest
 
 from livestage.coordinator.leader.drains import start_recovery
 from livestage.coordinator.members import DrainKind
-from livestage.coordinator.placement.planner import (
+from livestage.coordinator.placement.reconciler import (
     LEARNER_START_INTERVAL_S,
     can_start_learner,
     plan_assignments,
@@ -141,7 +141,10 @@ def test_learner_moves_only_if_its_stage_can_confirm_the_retirement(
         create_holder("h1", 0, address=second_address),
         create_holder("h2", 1, address="a:3"),
         create_holder("h3", 1, address="b:3"),
-        *(create_server(f"l{index}", Role.LEARNER, 0, address=f"b:{index}") for index in (1, 2)),
+        *(
+            create_server(f"l{index}", Role.LEARNER, 0, address=f"b:{index}", disk_stage=0)
+            for index in (1, 2)
+        ),
     ]
     assignments = plan_assignments(Roster(servers, 2, 3, HEAD, has_hosts_for_quorums=True))
     assert [assignments[name] for name in ("l1", "l2") if name in assignments] == expected

@@ -1,0 +1,246 @@
+"""Finds the live holders whose work does not reach commits. Placement does not count them.
+
+Such a holder lacks links, withholds a vote, contradicts its peer or is late in every step. Its own progress
+ends that, and a new generation does not.
+
+P4's 30 s fit one copy of a large state, but not two in series. So a step that waits for a copy runs once
+more, which shows whether another stage needs one too. See journal/reconciler.md.
+"""
+
+from livestage.coordinator.context import Context
+from livestage.coordinator.leader.committer import Committer, StepVotes, VotePhase
+from livestage.coordinator.leader.fleet import Fleet, WorkerState, count_hosts
+from livestage.coordinator.leader.health import Health, get_current_failure, has_reported_fault
+from livestage.coordinator.leader.late_holders import LateHolders
+from livestage.coordinator.leader.migrations import Migrations
+from livestage.coordinator.leader.neighbor_links import list_adjacent_stages
+from livestage.coordinator.leader.step_clock import StepClock
+from livestage.coordinator.schema import StoredState
+from livestage.protocol.messages import Vote
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.status import Halt
+from livestage.protocol.timeouts import TIMEOUTS
+
+
+class Effectiveness:
+    def __init__(
+        self,
+        context: Context,
+        state: StoredState,
+        fleet: Fleet,
+        clock: StepClock,
+        committer: Committer,
+        migrations: Migrations,
+        health: Health,
+    ) -> None:
+        self.problems: dict[str, str] = {}
+        """Of the ineffective holders."""
+        self.tied_holders: dict[int, str] = {}
+        """By stage, one of two that differ. Which is wrong shows only once a third has voted."""
+        self._context = context
+        self._state = state
+        self._fleet = fleet
+        self._clock = clock
+        self._committer = committer
+        self._migrations = migrations
+        self._health = health
+        self._late_holders = LateHolders(fleet)
+        self._unlinked_times: dict[str, float] = {}
+        """Since when each holder has reached no holder of an adjacent stage."""
+        self._owed_votes: dict[str, tuple[int, float]] = {}
+        """The step, and for how long the holder could have voted for it."""
+        self._decided_generations: dict[int, int] = {}
+        """By stage, the generation in which a holder was last outvoted."""
+        self._is_tie_lasting = False
+        self._blocked_head = state.head
+        self._no_copy_time = context.get_time()
+        """When the next step last waited for no copy."""
+        self._rerun_key = (-1, 0)
+        """The head and the generation at the last request for a rerun."""
+
+    def is_step_blocked(self) -> bool:
+        """Return whether the next step has lacked holders. Only its commit shows that it has enough."""
+        is_due = self._clock.runnable_step > self._state.head
+        return is_due and 0 < self._blocked_head == self._state.head
+
+    def is_copy_awaited(self) -> bool:
+        return self._context.get_time() - self._no_copy_time > TIMEOUTS.silence_s
+
+    def is_rerun_due(self) -> bool:
+        return self._rerun_key == (self._state.head, self._state.generation)
+
+    def handle_vote(self, name: str, stage: int, vote: Vote) -> None:
+        self._late_holders.handle_vote(name, stage, vote.step, self._context.get_time())
+
+    def handle_faulty_vote(self, name: str) -> None:
+        if (stage := self._fleet.workers[name].member.stage) is not None:
+            self._decided_generations[stage] = self._state.generation
+            self.problems.pop(self.tied_holders.pop(stage, name), None)
+
+    def handle_commit(self) -> None:
+        now, waits_s = self._context.get_time(), self._committer.quorum_waits_s
+        if any(map(self._has_serial_shards, range(len(self._fleet.stages)))):
+            waits_s = {}  # Commits wait for holders with several shards, which are not slow.
+        self._late_holders.handle_commit(self._state.head, waits_s, self._clock.step_time_s or 0.0, now)
+        self._no_copy_time, self.tied_holders, self._is_tie_lasting = now, {}, False
+
+    def handle_tick(self, halt: Halt | None) -> None:
+        now, counted = self._context.get_time(), self._committer.get_counted_votes()
+        is_overdue = (self._clock.get_running_s(now) or 0.0) > self._health.get_stuck_timeout()
+        self._record_ties(counted)
+        self._record_copies(counted, is_overdue)
+        if is_overdue and (halt is not None or self.is_copy_awaited() or self._lacks_working_holders()):
+            self._clock.record_outage(now)  # Without evidence of a fault, the job may be that slow.
+        if is_overdue or self._fleet.get_short_stages():
+            self._blocked_head = self._state.head
+        holders = {w.member.name for stage in self._fleet.stages for w in stage.holders if w.is_live}
+        for records in (self._unlinked_times, self._owed_votes):
+            for name in records.keys() - holders:
+                del records[name]
+        self._late_holders.expire_evidence(now)
+        blocking_stage = self._find_blocking_stage(counted)
+        old_problems = self.problems
+        self.problems = {
+            name: old_problems[name] for name in self._late_holders.evidence_times if name in old_problems
+        }
+        for index, stage in enumerate(self._fleet.stages):
+            self._record_gradient_links(index)
+            is_awaited = self._is_stage_awaited(index, counted)
+            for worker in stage.get_live_holders():
+                name = worker.member.name
+                self._record_links(worker, index)
+                if name in counted[index]:
+                    self._owed_votes.pop(name, None)
+                else:
+                    self._record_vote(worker, bool(counted[index]), is_awaited, index == blocking_stage)
+                if problem := self._find_problem(name, index, is_overdue or name in old_problems):
+                    self.problems[name] = problem
+                    if name not in old_problems:
+                        self._report_problem(name, index)
+
+    def _report_problem(self, name: str, stage: int) -> None:
+        """It is an incident only if commits may depend on the holder."""
+        self._context.environment.log_event("holder_ineffective", worker=name, problem=self.problems[name])
+        others = (
+            w for w in self._fleet.stages[stage].get_live_holders() if w.member.name not in self.problems
+        )
+        if count_hosts(others) < QUORUM_SIZE:
+            message = f"{name} {self.problems[name]}; stage {stage} gets a learner if a server is free"
+            self._context.report_incident("stage_stuck", message)
+
+    def _find_problem(self, name: str, stage: int, is_overdue: bool) -> str | None:
+        now, timeout_s = self._context.get_time(), self._health.get_stuck_timeout()
+        step, owed_s = self._owed_votes.get(name, (0, 0.0))
+        if now - self._unlinked_times.get(name, now) > timeout_s:
+            return "reaches no holder of an adjacent stage"
+        if is_overdue and owed_s > timeout_s / 2:
+            return f"casts no vote for step {step}"
+        if self._is_tie_lasting and self.tied_holders.get(stage) == name:
+            return f"and another holder compute different results for step {self._state.head + 1}"
+        return "delays every commit" if name in self._late_holders.evidence_times else None
+
+    def _record_links(self, worker: WorkerState, stage: int) -> None:
+        """An adjacent stage's only holder is the likelier cause of a missing link."""
+        adjacent = (self._fleet.stages[index] for index in list_adjacent_stages(self._fleet, stage))
+        is_linked = worker.report is None or worker.report.has_reached_neighbors
+        if is_linked or any(item.is_short_of_holders() for item in adjacent):
+            self._unlinked_times.pop(worker.member.name, None)
+        else:
+            self._unlinked_times.setdefault(worker.member.name, self._context.get_time())
+
+    def _record_gradient_links(self, stage: int) -> None:
+        """Two holders without a link to each other commit each step only once it is overdue."""
+        holders = self._fleet.stages[stage].get_live_holders() if self._health.get_stuck_time() else []
+        if names := [w.member.name for w in holders if w.report and w.report.has_silent_gradient_source]:
+            now, late_times = self._context.get_time(), self._late_holders.evidence_times
+            self._clock.record_outage(now)
+            if count_hosts(holders) == QUORUM_SIZE:
+                blamed = [worker.member.name for worker in holders if worker.member.name in late_times]
+                late_times[(blamed or names)[0]] = now
+
+    def _record_vote(self, worker: WorkerState, has_votes: bool, is_awaited: bool, is_blocking: bool) -> None:
+        """The clock runs while the holder's inputs exist, or it is the likeliest reason why they do not."""
+        name, report = worker.member.name, worker.report
+        step, owed_s = self._owed_votes.get(name, (self._state.head + 1, 0.0))
+        is_slower = has_votes and worker.member.promotion_version < self._state.head
+        could_vote = is_slower or (report is not None and not report.is_computing)
+        if worker.version >= step:
+            self._owed_votes.pop(name, None)
+        elif get_current_failure(worker, self._state):
+            if has_votes:  # The batch is not the cause.
+                self._owed_votes[name] = (step, self._health.get_stuck_timeout())
+        elif (is_awaited and could_vote) or (is_blocking and not self._is_ready(worker)):
+            self._owed_votes[name] = (step, owed_s + TIMEOUTS.tick_s)
+
+    def _lacks_votes(self, stage: int, counted: StepVotes) -> bool:
+        has_quorum = self._fleet.is_quorum(counted[stage]) and stage not in self.tied_holders
+        return not has_quorum or bool(self._committer.find_unconfirmed_groups(stage))
+
+    def _is_stage_awaited(self, stage: int, counted: StepVotes) -> bool:
+        """Return whether the commit waits for `stage`, although the adjacent stages have voted."""
+        is_due = self._clock.runnable_step > self._state.head
+        has_inputs = all(counted[index] for index in list_adjacent_stages(self._fleet, stage))
+        return is_due and has_inputs and self._lacks_votes(stage, counted)
+
+    def _find_blocking_stage(self, counted: StepVotes) -> int | None:
+        """Return the stage with the fewest ready holders, if a stuck step lacks two there.
+
+        If all of a stage's holders compute, the batch is the cause, and would delay a further holder too.
+        """
+        stages = self._fleet.stages
+        if self._health.get_stuck_time() is None or any(stage.are_all_computing() for stage in stages):
+            return None
+        counts = {
+            index: count_hosts(filter(self._is_ready, stage.get_live_holders()))
+            for index, stage in enumerate(stages)
+            if self._lacks_votes(index, counted)
+        }
+        stage = min(counts, key=counts.__getitem__, default=None)
+        return stage if stage is not None and counts[stage] < QUORUM_SIZE else None
+
+    def _is_ready(self, worker: WorkerState) -> bool:
+        report = worker.report
+        is_idle = report is not None and not (report.is_waiting_for_input or report.is_computing)
+        return is_idle and worker.version >= self._state.head
+
+    def _record_ties(self, counted: StepVotes) -> None:
+        """A single tie can be a transient fault, but a stage that lacks holders needs one anyway."""
+        committer = self._committer
+        if committer.phase is VotePhase.RERUN_DUE:
+            self.tied_holders = {
+                stage: self.tied_holders.get(stage) or next(reversed(counted[stage]))
+                for stage in committer.tied_stages
+                if counted[stage] and self._decided_generations.get(stage) != self._state.generation
+            }
+            lacks_holders = any(map(self._has_serial_shards, self.tied_holders))
+            self._is_tie_lasting = lacks_holders or committer.rerun_count > 0
+
+    def _record_copies(self, counted: StepVotes, is_overdue: bool) -> None:
+        now, stages = self._context.get_time(), self._fleet.stages
+        learners = ((item, self._fleet.workers[name]) for name, item in self._migrations.running.items())
+        copying = {
+            m.stage for m, w in learners if m.is_converging and w.is_live and w.version < self._state.head
+        }
+        is_awaited = any(
+            not self._fleet.is_quorum(counted[s]) or s in self._committer.tied_stages for s in copying
+        )
+        if not is_awaited or self._clock.get_running_s(now) is None:
+            self._no_copy_time = now
+        if is_overdue and all(counted) and self.is_copy_awaited() and self._rerun_key[0] != self._state.head:
+            others = (stage for index, stage in enumerate(stages) if index not in copying)
+            if any(count_hosts(stage.get_live_holders()) == QUORUM_SIZE for stage in others):
+                self._rerun_key = (self._state.head, self._state.generation)
+                self._context.environment.log_event("step_rerun_during_copy", step=self._state.head + 1)
+
+    def _lacks_working_holders(self) -> bool:
+        def is_working(worker: WorkerState) -> bool:
+            is_linked = worker.report is not None and worker.report.has_reached_neighbors
+            has_head = worker.version >= self._state.head
+            return is_linked and has_head and not has_reported_fault(worker, self._state)
+
+        holders = (stage.get_live_holders() for stage in self._fleet.stages)
+        return any(count_hosts(filter(is_working, workers)) < QUORUM_SIZE for workers in holders)
+
+    def _has_serial_shards(self, stage: int) -> bool:
+        holder_count = len(self._fleet.stages[stage].get_live_holders())
+        return QUORUM_SIZE <= holder_count < self._context.job.leading_holder_count

@@ -1,0 +1,63 @@
+"""Finds the holders for which commits keep waiting."""
+
+import math
+from collections import Counter
+from collections.abc import Mapping
+
+from livestage.coordinator.leader.fleet import Fleet
+from livestage.protocol.messages import Role
+from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS, compute_backoff
+
+
+class LateHolders:
+    def __init__(self, fleet: Fleet) -> None:
+        self.evidence_times: dict[str, float] = {}
+        """When each was last late."""
+        self._fleet = fleet
+        self._vote_times: dict[tuple[int, int], dict[str, float]] = {}
+        """By step and stage, in the order of arrival."""
+        self._limit_s = math.inf
+        self._wait_times: dict[int, float] = {}
+        """Since when each commit has waited for the stage's last vote."""
+        self._blame_counts: Counter[int] = Counter()
+
+    def expire_evidence(self, now: float) -> None:
+        """It does not expire while a demotion keeps the worker from voting."""
+        workers = self._fleet.workers
+        self.evidence_times = {
+            name: now if workers[name].member.role is Role.LEARNER else time
+            for name, time in self.evidence_times.items()
+            if name in workers and workers[name].is_live and workers[name].is_member
+            if now - time < TIMEOUTS.restart_s
+        }
+
+    def handle_vote(self, name: str, stage: int, step: int, now: float) -> None:
+        times = self._vote_times.setdefault((step, stage), {})
+        if times.setdefault(name, now) - min(times.values()) > self._limit_s and name in self.evidence_times:
+            self.evidence_times[name] = now
+
+    def handle_commit(self, step: int, waits_s: Mapping[int, float], step_time_s: float, now: float) -> None:
+        """A slow holder also delays its replica in other stages, so only the likeliest stage is blamed."""
+        stages, share = self._fleet.stages, 1 / OVERDUE_STEP_FACTOR
+        # Otherwise a healthy holder can be half as fast, because it serves a further member.
+        is_steady = not any(s.learners or any(worker.member.drain for worker in s.holders) for s in stages)
+        is_synchronous = is_steady and not self._fleet.is_compute_bound(step_time_s)
+        self._limit_s = max(TIMEOUTS.tick_s, step_time_s * (share if is_synchronous else 1 - share))
+        self._wait_times = {s: self._wait_times.get(s, now) for s in waits_s if waits_s[s] > self._limit_s}
+        self._vote_times = {key: times for key, times in self._vote_times.items() if key[0] >= step - 1}
+        if is_steady:
+            self._blame_counts = Counter({stage: self._blame_counts[stage] for stage in self._wait_times})
+        due = [
+            stage
+            for stage, wait_time in self._wait_times.items()
+            if now - wait_time > compute_backoff(TIMEOUTS.trend_s, 2 * self._blame_counts[stage])
+        ]
+        last_voters = {stage: next(reversed(self._vote_times[step, stage])) for stage in self._wait_times}
+        if due and self.evidence_times.keys().isdisjoint(last_voters.values()):
+            stage = max(due, key=lambda index: waits_s[index] + self._get_busy_spread(index))
+            self._wait_times[stage] = self.evidence_times[last_voters[stage]] = now
+            self._blame_counts[stage] += 1
+
+    def _get_busy_spread(self, stage: int) -> float:
+        times_s = [worker.step_busy_s for worker in self._fleet.stages[stage].holders]
+        return max(times_s) - min(times_s)
