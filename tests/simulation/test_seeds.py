@@ -30,9 +30,15 @@ def test_small_fleets_keep_every_promise(first_seed: int) -> None:
     ("first_seed", "event"), [(FIRST_REVISED_SEED, "update"), (FIRST_ROLLBACK_SEED, "rollback")]
 )
 def test_updates_and_rollbacks_keep_every_promise(first_seed: int, event: str, offset: int) -> None:
-    results = [run_seed(first_seed + offset + index) for index in range(SEEDS_PER_TEST)]
-    assert {result.seed: result.violation for result in results if result.violation} == {}
-    assert any(f"simulator.{event}" in result.coverage for result in results)
+    """Any protocol change alters which seeds have `event`, so further ones run until one has."""
+    has_event = False
+    for index in range(2 * SEEDS_PER_TEST):
+        if has_event and index >= SEEDS_PER_TEST:
+            break
+        result = run_seed(first_seed + offset + index)
+        assert result.violation is None, result.seed
+        has_event |= f"simulator.{event}" in result.coverage
+    assert has_event
 
 
 @pytest.mark.parametrize("profile", ["chaos", "planned"])
