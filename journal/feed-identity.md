@@ -74,3 +74,16 @@ CPU time in one run each on a busy host, with an in-memory job and two columns:
 | A restart after ten more rows, which verifies the file | 4.9 s |
 | 4,000 files of ten rows | 38 s, since each is parsed once to identify it and once to read it |
 | A restart with those files | 0.4 s, and a state file of 1.3 MB |
+
+## Evidence that disappears
+
+An independent test left four ways to lose or repeat rows. In each, the feed had concluded from the absence of evidence.
+
+| Case | Rejected | Chosen |
+|---|---|---|
+| A longer file in a reused inode was read as a renaming | Ignoring inodes, which refuses every file that grows and is then renamed | The inode and its creation time, from `statx`. Without them, a refusal. Calling this case undecidable was wrong |
+| A file without a header took the only layout after all others were deleted | | The state file keeps the headers |
+| A file that was absent at the migration returned | A list in the state file, by base name | A position without rows, so the cursor's digest covers it |
+| Another key gave a moved file other values, so it looked new | Refusing each new file while a fed one is missing, which stops ordinary spools | A new file's first rows are also read by the earlier schemas, and the cursor names the stated keys |
+
+A key that changes while the state file is lost remains open: 4 KiB of cursor cannot hold a schema.

@@ -180,14 +180,18 @@ def test_file_with_one_row_is_a_removed_one_only_if_it_has_its_time(trial, is_re
     assert trial.list_indices() == expected
 
 
-@pytest.mark.parametrize(("identity", "expected"), [("content", [7, 8]), ("path", [7, 7, 8])])
-def test_longer_file_that_replaces_a_short_one_is_named_as_its_renaming(trial, identity, expected):
-    for name, indices in (("a.csv", [7]), ("b.csv", [7, 8])):
-        path = write_indices(trial.spool / name, indices)
-        notices = trial.run_feed(identity=identity)
-        path.unlink()
+@pytest.mark.parametrize(
+    ("options", "expected"), [({"continued_files": ["b.csv"]}, [7, 8]), ({"identity": "path"}, [7, 7, 8])]
+)
+def test_longer_file_that_replaces_a_short_one_needs_a_declaration(trial, options, expected):
+    path = write_indices(trial.spool / "a.csv", [7])
+    trial.run_feed()
+    write_indices(trial.spool / "b.csv", [7, 8])
+    path.unlink()
+    with pytest.raises(SourceChangedError, match=r"--new-file b\.csv"):
+        trial.run_feed()
+    trial.run_feed(**options)
     assert trial.list_indices() == expected
-    assert any("is read as that file" in notice for notice in notices) == (identity == "content")
 
 
 @pytest.mark.parametrize(("should_follow", "expected"), [(False, [*range(9), -990]), (True, list(range(9)))])

@@ -413,12 +413,12 @@ def test_renamed_file_that_has_grown_is_continued_unless_the_path_identifies(tri
     assert trial.list_indices() == list(expected)
 
 
-def test_equal_file_with_the_inode_but_not_the_time_of_a_removed_one_needs_a_declaration(trial):
+def test_renamed_file_with_another_modification_time_is_continued(trial):
     os.utime(path := trial.write_rows("port1.csv", 0, 10), (0, 1))
     trial.run_feed()
     path.rename(trial.spool / "port2.csv").touch()
-    with pytest.raises(SourceChangedError, match=r"--new-file port2\.csv"):
-        trial.run_feed()
+    trial.run_feed()
+    assert trial.list_indices() == list(range(10))
 
 
 @pytest.mark.parametrize("options", [{"identity": "path"}, {"new_files": ["*"]}])

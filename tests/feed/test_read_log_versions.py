@@ -225,13 +225,16 @@ def test_misread_times_are_read_again_and_no_row_is_repeated(trial, tmp_path, re
         assert dataset.get_series(item).values.tolist() == new_dataset.get_series(other).values.tolist()
 
 
-@pytest.mark.parametrize("name", ["a.csv", "zold/a.csv.1"])
+@pytest.mark.parametrize("is_state_lost", [False, True])
+@pytest.mark.parametrize("name", ["a.csv", "zold/a.csv.1", "other.csv"])
 @pytest.mark.parametrize("release", RELEASES)
-def test_fed_file_that_returns_after_the_migration_is_refused(trial, release, name):
+def test_fed_file_that_returns_after_the_migration_is_refused(trial, release, name, is_state_lost):
     prepare_rows(trial, release)
     text = (path := trial.spool / "a.csv").read_text()
     path.unlink()
     trial.run_feed()
+    if is_state_lost:
+        shutil.rmtree(trial.state_path.parent)
     (trial.spool / name).write_text(text)
     with pytest.raises(SourceChangedError, match=f"{name} starts with rows that were fed"):
         trial.run_feed()

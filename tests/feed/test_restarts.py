@@ -350,5 +350,5 @@ def test_cursor_has_the_documented_digests(trial):
     first = xxhash.xxh3_64_intdigest(struct.pack("<4d", math.nan, math.nan, 1000, 0) + b"\xff\xffx\xff")
     second = xxhash.xxh3_64_intdigest(struct.pack("<4d", 0.5, 7, 1001, 0) + b"\xff\xff\xff", first)
     total = xxhash.xxh3_64_intdigest(f"{first:016x} 2 {second}".encode())
-    expected = ["rows/1", total, {f"{first:016x}": [2, second, "a.csv"]}]
+    expected = ["rows/1", total, {f"{first:016x}": [2, second, "a.csv"]}, ["columns.site"]]
     assert json.loads(read_cursor(trial.cluster.batches[0])) == expected

@@ -81,6 +81,12 @@ class ProgressPrinter:
             print_notice(f"batch {progress.last_sequence} is step {progress.last_step}")
 
 
+def parse_batch_range(text: str) -> tuple[int, int]:
+    if not (match := re.fullmatch(r"([1-9][0-9]{0,17})x([1-9][0-9]{0,17})", text)):
+        raise InvalidInputError(f"--earlier-batches is {text!r}, expected COUNTxROWS, such as 100x32")
+    return int(match[1]), int(match[2])
+
+
 def get_default_producer(source: Path, is_fixed: bool) -> str:
     """Use only the source's last name, so that data that is moved or compressed is not fed twice."""
     name = "stdin" if str(source) == "-" else remove_compression_suffix(Path(os.path.abspath(source)).name)
@@ -270,7 +276,7 @@ def feed_batches(
     from livestage.feed.files.csv_input import ReadOptions
     from livestage.feed.files.identity import Declarations
     from livestage.feed.files.opening import check_path, open_source
-    from livestage.feed.migration import migrate_steps, parse_batch_range
+    from livestage.feed.migration import migrate_steps
     from livestage.feed.model_updates import ModelTracker, check_model_code
     from livestage.feed.producer import StreamOptions, feed_stream, open_state
     from livestage.feed.steps import FixedBatches, feed_steps

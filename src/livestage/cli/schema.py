@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from livestage.cli.csv_options import add_csv_options
-from livestage.feed.files.opening import list_sample_files
+from livestage.feed.files.opening import open_source
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.proposal import propose_schema
 from livestage.feed.schema import Schema, encode_schema
@@ -26,6 +26,6 @@ def print_schema(
 ) -> None:
     """Print how the feed reads SOURCE, as TOML. Edit it, and pass it to the feed with --schema."""
     notices = Notices()
-    files = list_sample_files(source, notices)
+    files = open_source(source, Schema(), notices).read_samples()
     schema = propose_schema(files, stated_schema, notices, None if is_for_rows else propose_series)
     print(encode_schema(schema), end="")

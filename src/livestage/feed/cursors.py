@@ -15,6 +15,7 @@ from livestage.protocol.batches import MAX_CURSOR_BYTES
 CURSOR_FORMAT_VERSION = 1
 RECENT_PARTITION_COUNT = 16
 """A cursor has this many positions, or more if its batch has advanced more and they fit."""
+MAX_STATED_KEYS = 16
 
 
 class RowsCursor(Struct, frozen=True, array_like=True, tag=f"rows/{CURSOR_FORMAT_VERSION}"):
@@ -22,6 +23,8 @@ class RowsCursor(Struct, frozen=True, array_like=True, tag=f"rows/{CURSOR_FORMAT
     """Of the positions in all partitions."""
     recent: dict[str, Position] = {}
     """The most recently advanced ones, the latest last."""
+    stated_keys: tuple[str, ...] = ()
+    """Those of the schema that a user has set. Without them, the same file can give other rows."""
 
 
 class WindowsCursor(Struct, frozen=True, array_like=True, tag=f"series/{CURSOR_FORMAT_VERSION}"):
@@ -79,20 +82,20 @@ class PositionTable:
         self.digest ^= _compute_digest(partition, position)
         self._changed.add(partition)
 
-    def create_cursor(self) -> tuple[RowsCursor, Mapping[str, Position]]:
+    def create_cursor(self, stated_keys: Iterable[str]) -> tuple[RowsCursor, Mapping[str, Position]]:
         """Also return the positions that must be stored before the cursor is submitted."""
         count = max(RECENT_PARTITION_COUNT, len(self._changed))
-        size, recent = len(encode_cursor(RowsCursor(self.digest))), dict[str, Position]()
+        keys = tuple(sorted(stated_keys, key=lambda key: ("." in key, key))[:MAX_STATED_KEYS])
+        size, recent = len(msgspec.json.encode(RowsCursor(self.digest, {}, keys))), dict[str, Position]()
         for partition in itertools.islice(reversed(self.positions), count):
             position = self.positions[partition]
             if (size := size + len(msgspec.json.encode({partition: position}))) > MAX_CURSOR_BYTES:
                 break
             recent[partition] = position
-        evicted = {
-            key: self.positions[key] for key in sorted((self._unstored | self._changed) - recent.keys())
-        }
+        self._unstored |= self._changed
+        evicted = {key: self.positions[key] for key in sorted(self._unstored - recent.keys())}
         self._changed, self._unstored = set(), set(recent)
-        return RowsCursor(self.digest, dict(reversed(recent.items()))), evicted
+        return RowsCursor(self.digest, dict(reversed(recent.items())), keys), evicted
 
 
 def _compute_digest(partition: str, position: Position) -> int:

@@ -7,13 +7,13 @@ finds the files again, and writes a state file with the cursor that the last bat
 
 import contextlib
 import fcntl
+import functools
 import itertools
 import os
-import re
 import sys
 import zlib
 from base64 import b64decode
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
@@ -30,14 +30,14 @@ from livestage.feed.cursors import Cursor, PositionTable, WindowsCursor, encode_
 from livestage.feed.files.access import ListedFile, list_files, open_file, read_start
 from livestage.feed.files.file_source import FileSource
 from livestage.feed.files.identity import create_partition, get_key
-from livestage.feed.files.names import Rotations, get_stem, get_unrotated_base
+from livestage.feed.files.names import Rotations, get_stem
 from livestage.feed.files.pipe_source import PipeSource
 from livestage.feed.files.scanner import FileScanner
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES
 from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.rows import Rows
 from livestage.feed.schema import INDEX_FORMAT, Role, SchemaError
-from livestage.feed.schema_options import create_stated_schema, override_keys
+from livestage.feed.schema_options import create_stated_schema, list_stated_keys, override_keys
 from livestage.feed.source import Chunk, Position, SourceChangedError
 from livestage.feed.state import FeedState
 from livestage.feed.steps import FixedBatches, create_mismatch_error
@@ -51,6 +51,7 @@ LAST_READ_LOG_VERSION = 5
 _ANCHOR_BYTES = 1 << 20
 """An anchor's digest covers this much at the start of the file, and before the anchor."""
 _V1_DIGEST_BYTES = 12
+_ABSENT_PREFIX = "absent-"
 _ROLES = {"float64": Role.NUMBER, "object": Role.TEXT, "datetime64[us]": Role.TIME}
 
 Columns = dict[str, np.ndarray]
@@ -71,9 +72,8 @@ class LoggedRows:
             name: np.array(values, object) if kind == "object" else np.frombuffer(b64decode(values), kind)
             for name, _, kind, values in items
         }
-        original_name = rest[1] if len(rest) > 1 else ""
-        roles = {item[0]: item[1] for item in items}
-        return cls(original_name or name, np.frombuffer(b64decode(line_numbers), np.int64), columns, roles)
+        name, roles = (len(rest) > 1 and rest[1]) or name, {item[0]: item[1] for item in items}
+        return cls(name, np.frombuffer(b64decode(line_numbers), np.int64), columns, roles)
 
     def select_rows(self, indices: slice | np.ndarray) -> "LoggedRows":
         columns = {name: values[indices] for name, values in self.columns.items()}
@@ -197,6 +197,7 @@ class Migration:
         self._table, self._rotations = PositionTable(), Rotations(())
         self._removed_files: list[LoggedFile] = []
         self._has_misread_times = False
+        self._absent_counts: set[int] | None = None
 
     def find_cursor(self, state_paths: Sequence[tuple[Path, int | None]]) -> str | None:
         """Return the cursor of a last batch that has none, or `None` for a new producer."""
@@ -207,10 +208,15 @@ class Migration:
         is_new = not sequence and (properties.schema or not (log and log.is_complete and log.files))
         return None if is_new else self._convert_log(log)
 
-    def is_absent_file(self, file: ListedFile) -> bool:
+    def is_absent_file(self, file: ListedFile, partitions: Collection[str]) -> bool:
         """Whether `file` starts like one that an earlier release fed, and that the migration did not find."""
-        starts = self._state.properties.absent_files.get(get_unrotated_base(file.name), ())
-        return any(self._has_values(LoggedFile("", *start), self._read_file(file)) for start in starts)
+        if (counts := self._absent_counts) is None:
+            keys = (key for key in partitions if key.startswith(_ABSENT_PREFIX))
+            counts = self._absent_counts = {int(key.split("-")[1]) for key in keys}
+        chunks = list(ChunkQueue(self._read_file(file)).take_rows(max(counts, default=0)))
+        starts = ((count, list(ChunkQueue(chunks).take_rows(count))) for count in counts)
+        methods = self._compute_range_digest, self._compute_checksums
+        return any(_get_absent_partition(n, f(start)) in partitions for n, start in starts for f in methods)
 
     def _convert_log(self, log: ReadLog | None) -> str:
         """Return the cursor. The state changes only if it succeeds, and a crash only repeats it."""
@@ -224,7 +230,7 @@ class Migration:
             cursor = WindowsCursor(series)
         else:
             self._convert_files(log) if log else self._compare_batches(batcher)
-            cursor, evicted = self._table.create_cursor()
+            cursor, evicted = self._table.create_cursor(self._state.properties.stated_keys)
             self._state.write_positions(self._sequence, evicted)
         self._state.properties.schema = self._source.schema
         self._state.properties.base_cursor = self._sequence, (text := encode_cursor(cursor))
@@ -235,7 +241,9 @@ class Migration:
         """The log's options set the keys, and so do its roles if the files still have their columns."""
         source, roles = self._source, dict[str, Role]()
         if log and log.checkpoint:
-            source.schema = override_keys(create_stated_schema(**log.checkpoint["options"]), source.schema)
+            logged_schema = create_stated_schema(**log.checkpoint["options"])
+            source.schema = override_keys(logged_schema, source.schema)
+            self._state.properties.stated_keys |= list_stated_keys(logged_schema)
             stored = log.checkpoint["batcher_state"][1]
             has_series = isinstance(stored, dict) or any(len(item) > 5 for item in stored)
             if stored and has_series != self._is_series:
@@ -320,10 +328,10 @@ class Migration:
                 self._batcher.add_submitted_rows(self._convert_rows(rows), source.schema)
         else:
             self._store_unsubmitted_rows()
-            for file in (f for f in self._removed_files if f.submitted_count or f.unsubmitted_rows):
-                count, checksums = max(file.position[3], file.position[7]) if file.position else (0, [])
-                starts = self._state.properties.absent_files.setdefault(get_unrotated_base(file.name), [])
-                starts.append((count, checksums, file.ranges[:1]))
+            fed = (f for f in self._removed_files if f.submitted_count or f.unsubmitted_rows)
+            starts = (f.ranges[0] if f.ranges else max(f.position[3], f.position[7]) for f in fed)
+            absent = {_get_absent_partition(*s): Position() for s in starts if isinstance(source, FileSource)}
+            self._table = PositionTable((positions := absent | self._table.positions).items(), positions)
 
     def _continue_pipe(self, source: PipeSource, logged: LoggedFile) -> None:
         def iterate_chunks() -> Iterator[Chunk]:
@@ -381,11 +389,9 @@ class Migration:
         content = logged.position[8] if len(logged.position) > 8 else None
         if not content:
             return bool(logged.position) and self._has_anchor(logged.position[4], file)
-        checksum = 0
         with open_file(file) as opened:
-            for block in opened.iterate_blocks(content[0]):
-                checksum = zlib.crc32(block, checksum)
-        return bool(checksum == content[1])
+            blocks = opened.iterate_blocks(content[0])
+            return bool(functools.reduce(lambda crc, block: zlib.crc32(block, crc), blocks, 0) == content[1])
 
     def _has_anchor(self, anchor: list[Any] | None, file: ListedFile) -> bool:
         if not anchor or not anchor[2][0]:
@@ -396,19 +402,20 @@ class Migration:
         return compute_stream_digest(parts) == b64decode(digest)
 
     def _has_values(self, logged: LoggedFile, chunks: Iterable[Chunk]) -> bool:
-        queue, checksums = ChunkQueue(chunks), list[int]()
-        for count, digest in logged.ranges:
-            parts = [self._get_columns(chunk.rows) for chunk in queue.take_rows(count)]
-            hasher = blake3.blake3()
-            for name in sorted(parts[0] if parts else ()):
-                values = np.concatenate([part[name] for part in parts])
-                is_text = values.dtype == object
-                hasher.update(msgspec.json.encode(values.tolist()) if is_text else values.tobytes())
-            if hasher.digest(_V1_DIGEST_BYTES) != digest:
-                return False
-        for chunk in queue.take_rows(0 if logged.ranges else logged.submitted_count):
-            checksums = _extend_checksums(checksums, self._get_columns(chunk.rows))
-        return checksums == logged.checksums or not logged.submitted_count
+        queue, count = ChunkQueue(chunks), logged.submitted_count
+        if logged.ranges:
+            return all(self._compute_range_digest(queue.take_rows(n)) == item for n, item in logged.ranges)
+        return not count or self._compute_checksums(queue.take_rows(count)) == logged.checksums
+
+    def _compute_range_digest(self, chunks: Iterable[Chunk]) -> bytes:
+        parts, hasher = [self._get_columns(chunk.rows) for chunk in chunks], blake3.blake3()
+        for name in sorted(parts[0] if parts else ()):
+            array = np.concatenate([part[name] for part in parts])
+            hasher.update(msgspec.json.encode(array.tolist()) if array.dtype == object else array.tobytes())
+        return hasher.digest(_V1_DIGEST_BYTES)
+
+    def _compute_checksums(self, chunks: Iterable[Chunk]) -> list[int]:
+        return functools.reduce(_extend_checksums, (self._get_columns(c.rows) for c in chunks), list[int]())
 
     def _get_columns(self, rows: Rows) -> Columns:
         """Return the columns as the earlier releases had them, if they read the same values."""
@@ -489,6 +496,11 @@ class Migration:
         return np.asarray(np.fmax.reduce([NUMERIC_FORMATS[name](times) for name in ("unix", "spreadsheet")]))
 
 
+def _get_absent_partition(row_count: int, checksum: bytes | list[int]) -> str:
+    """It has no rows, and keeps the logged checksum of a missing file's first rows in the cursors."""
+    return f"{_ABSENT_PREFIX}{row_count}-{compute_digest(msgspec.json.encode(checksum)).hex():.16}"
+
+
 def _create_changed_error(name: str, logged: LoggedFile) -> SourceChangedError:
     return SourceChangedError(
         f"{name} does not start with the {logged.submitted_count} rows that an earlier release submitted "
@@ -505,12 +517,6 @@ def _find_read_log(state_paths: Sequence[tuple[Path, int | None]], sequence: int
             # The batches after a predecessor's last one can have another size.
             return replace(log, is_complete=log.is_complete and end_sequence in (None, sequence))
     return None
-
-
-def parse_batch_range(text: str) -> tuple[int, int]:
-    if not (match := re.fullmatch(r"([1-9][0-9]{0,17})x([1-9][0-9]{0,17})", text)):
-        raise InvalidInputError(f"--earlier-batches is {text!r}, expected COUNTxROWS, such as 100x32")
-    return int(match[1]), int(match[2])
 
 
 def migrate_steps(

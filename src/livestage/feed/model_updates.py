@@ -55,9 +55,8 @@ def _blame_model_code(manifest: JobManifest) -> Iterator[None]:
     try:
         yield
     except InvalidInputError as error:
-        raise ModelCodeError(
-            f"the model of revision {manifest.revision or 0} does not load: {error}"
-        ) from error
+        revision = manifest.revision or 0
+        raise ModelCodeError(f"the model of revision {revision} does not load: {error}") from error
 
 
 @dataclass

@@ -16,7 +16,7 @@ from livestage.feed.migration import Migration
 from livestage.feed.row_stream import RowStream
 from livestage.feed.rows import RejectedRow, append_rejected_rows
 from livestage.feed.schema import Schema
-from livestage.feed.schema_options import merge_schemas
+from livestage.feed.schema_options import list_stated_keys, merge_schemas
 from livestage.feed.series_stream import SeriesStream
 from livestage.feed.source import Source
 from livestage.feed.state import FeedState
@@ -46,8 +46,10 @@ def feed_stream(
     """Return when the source has ended."""
     stored, records = state.properties.schema, state.index.records
     schema = options.stated_schema if stored is None else merge_schemas(stored, options.stated_schema)
-    if schema != stored:
+    if stored and schema != stored:
+        state.index.earlier_schemas += [stored] * (stored not in state.index.earlier_schemas)
         records.update({name: structs.replace(record, signature=None) for name, record in records.items()})
+    state.properties.stated_keys |= list_stated_keys(options.stated_schema)
     source_path = escape_name(str(path.absolute()))
     if state.is_inherited and source_path != state.properties.source_path:
         records.clear()  # A successor's new input may reuse the names of the old one.

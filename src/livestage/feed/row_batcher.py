@@ -67,15 +67,12 @@ class RowBatcher(Batcher):
         orders = [self.check_columns(rows) for rows in parts]
         for name in dict.fromkeys(itertools.chain.from_iterable(orders)):
             if any(name not in order for order in orders):
-                self.notices.report_names(
-                    "columns that a batch omits, as one of its files lacks them", [name]
-                )
+                description = "columns that a batch omits, as one of its files lacks them"
+                self.notices.report_names(description, [name])
                 continue
             values = np.concatenate([rows.table[name].to_numpy() for rows in parts])
-            is_time = values.dtype.kind == "M"
-            columns[self._tensor_names.get(name, name)] = (
-                pd.to_datetime(values, utc=True) if is_time else values
-            )
+            key = self._tensor_names.get(name, name)
+            columns[key] = pd.to_datetime(values, utc=True) if values.dtype.kind == "M" else values
         frame = pd.DataFrame(columns)
         try:
             with warnings.catch_warnings():

@@ -47,16 +47,17 @@ class RowStream(Stream):
             if row_count := self._rewind_partitions(self._select_discarded(partitions, statuses)):
                 self._notices.report_once(f"discarded {row_count} rows of removed files")
             is_same_schema = self._state.properties.schema == self._source.schema
-            self._rewind_partitions(
-                {key for key, is_equal in statuses.items() if not (is_equal and is_same_schema)}
-            )
+            self._rewind_partitions({key for key in statuses if not (statuses[key] and is_same_schema)})
         self._queued_count = sum(len(chunk) for _, chunk in self._queue)
         self._submit_queue()
 
     def _load_table(self, text: str | None) -> PositionTable:
         progress, state = self._submitter.progress, self._state
         cursor = RowsCursor() if text is None else decode_cursor(text, RowsCursor, progress.producer)
-        stored, recent = list(state.read_positions(progress.last_sequence)), list(cursor.recent.items())
+        if keys := [key for key in cursor.stated_keys if key not in state.properties.stated_keys]:
+            change = f"{state.path} lacks the schema's keys {keys}, with which earlier rows were read"
+            raise SourceChangedError(change, "Restore that file, or set those keys as they were")
+        stored, recent = state.read_positions(progress.last_sequence), list(cursor.recent.items())
         if (table := PositionTable(stored + recent, cursor.recent)).digest == cursor.digest:
             return table
         if (table := PositionTable(recent, cursor.recent)).digest != cursor.digest:
@@ -66,11 +67,12 @@ class RowStream(Stream):
                 known |= decode_cursor(earlier, RowsCursor, progress.producer).recent
             table = PositionTable([*known.items(), *recent], cursor.recent)
         if table.digest != cursor.digest and not self._options.should_forget_positions:
-            names = ", ".join(dict.fromkeys(position.name for _, position in recent))
+            names = [position.name for _, position in recent if position.name]
             raise SourceChangedError(
                 f"{state.path} and the readable cursors lack the positions in some files that were fed",
                 "Restore the newest copy of that file. Otherwise move away each file from which any row was "
-                f"fed, except the last {len(recent)} (read as {names}), and pass --forget-positions",
+                f"fed, except the last {len(names)} (read as {', '.join(names)}), and pass "
+                "--forget-positions",
             )
         state.replace_positions(progress.last_sequence, table.positions)
         return table
@@ -126,7 +128,7 @@ class RowStream(Stream):
         chunks = [chunk for _, chunk in items]
         for chunk in chunks:
             self._table.set_position(chunk.partition, chunk.get_position())
-        cursor, evicted = self._table.create_cursor()
+        cursor, evicted = self._table.create_cursor(self._state.properties.stated_keys)
         if evicted:
             self._state.write_positions(self._submitter.progress.last_sequence + 1, evicted)
             self._state.commit()
@@ -142,11 +144,8 @@ class RowStream(Stream):
 
     def _find_invalid_partitions(self, chunks: list[Chunk]) -> set[str]:
         """Return those that cause the error of a batch, as far as that can be determined."""
-        if len(partitions := {chunk.partition for chunk in chunks}) == 1:
-            return partitions
-        invalid = {
-            key
-            for key in partitions
-            if not self.batcher.are_rows_valid([chunk.rows for chunk in chunks if chunk.partition == key])
-        }
-        return invalid if invalid != partitions else set()
+        parts = {key: [c.rows for c in chunks if c.partition == key] for key in {c.partition for c in chunks}}
+        if len(parts) == 1:
+            return set(parts)
+        invalid = {key for key, rows in parts.items() if not self.batcher.are_rows_valid(rows)}
+        return invalid if invalid != parts.keys() else set()

@@ -80,16 +80,13 @@ class SeriesStream(Stream):
         except ModelCodeError:
             raise
         except InvalidInputError as error:
-            if self._state.path is not None:
-                self._notices.report_once(
-                    f"if you correct rows that were fed, also delete {self._state.path}"
-                )
+            if (path := self._state.path) is not None:
+                self._notices.report_once(f"if you correct rows that were fed, also delete {path}")
             self._reject_rows(error, self._stored_chunks, {chunk.partition}, set())
 
     def _submit_batches(self, batches: Iterator[tuple[BatchBuilder, SeriesCursor]]) -> None:
         for build_batch, series in batches:
-            cursor = WindowsCursor(series)
-            self._submitter.submit_next(build_batch, lambda _: cursor)  # noqa: B023
+            self._submitter.submit_next(build_batch, lambda _: WindowsCursor(series))  # noqa: B023
 
     def _write_series(self) -> None:
         self._series_bytes = self._state.write_series(self._read_positions, self.batcher.encode_state())

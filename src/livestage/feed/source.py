@@ -25,9 +25,8 @@ _DEFAULT_REMEDY = (
 
 class SourceChangedError(InvalidInputError):
     def __init__(self, change: str, remedy: str = _DEFAULT_REMEDY) -> None:
-        super().__init__(
-            f"{change}, so the feed cannot continue without repeating or skipping rows. {remedy}"
-        )
+        consequence = "the feed cannot continue without repeating or skipping rows"
+        super().__init__(f"{change}, so {consequence}. {remedy}")
 
 
 class Position(NamedTuple):

@@ -12,7 +12,7 @@ from collections import UserDict
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -53,8 +53,9 @@ class Properties(Struct):
     """Removed ones whose stored rows gave no valid batch."""
     base_cursor: tuple[int, str] | None = None
     """The sequence number of the last batch of an earlier release, and the cursor that it lacks."""
-    absent_files: dict[str, list[tuple[int, list[int], list[tuple[int, bytes]]]]] = {}
-    """By base name, the first rows of those that it fed and the migration did not find, as it logged them."""
+    earlier_schemas: list[Schema] = []
+    stated_keys: set[str] = set()
+    headers: set[tuple[str, ...]] = set()
 
 
 class _StoredChunk(Struct, frozen=True):
@@ -84,7 +85,7 @@ class _StoredMapping(UserDict[str, Any]):
         self.changed_keys.add(key)
 
 
-class FeedState:
+class FeedState(contextlib.AbstractContextManager["FeedState"]):
     """Holds an exclusive lock on its file until it is closed. Changes are durable after `commit`."""
 
     def __init__(self, path: Path | None, predecessor_paths: Iterable[Path] = ()) -> None:
@@ -100,14 +101,12 @@ class FeedState:
                     self.is_inherited = True
             self._encoded = self._read_table("properties", bytes)
             encoded = self._encoded.get("properties")
-            self.properties = msgspec.msgpack.decode(encoded, type=Properties) if encoded else Properties()
+            properties = msgspec.msgpack.decode(encoded, type=Properties) if encoded else Properties()
             self._records = self._read_table("files", FileRecord)
             self._heads = self._read_table("heads", int | None)
             resources.pop_all()
-        self.index = FileIndex(self._records, self._heads)
-
-    def __enter__(self) -> Self:
-        return self
+        self.properties = properties
+        self.index = FileIndex(self._records, self._heads, properties.headers, properties.earlier_schemas)
 
     def __exit__(self, *_: object) -> None:
         self._database.close()
@@ -125,20 +124,17 @@ class FeedState:
             self._database.commit()
 
     def clear_progress(self) -> None:
-        """Keep only the schema and the base cursor."""
         for table in ("positions", "chunks", "series"):
             self._execute(f"DELETE FROM {table}")
         self._records.clear()
         self._heads.clear()
-        kept = self.properties
-        self.properties = Properties(kept.schema, kept.source_path, base_cursor=kept.base_cursor)
+        self.properties.column_orders, self.properties.invalid_partitions = [], set()
 
-    def read_positions(self, last_sequence: int) -> Iterator[tuple[str, Position]]:
-        """Yield those that were stored up to that batch, oldest first. Delete the later ones."""
+    def read_positions(self, last_sequence: int) -> list[tuple[str, Position]]:
+        """Return those that were stored up to that batch, oldest first. Delete the later ones."""
         self._execute("DELETE FROM positions WHERE sequence > ?", last_sequence)
         rows = self._execute("SELECT partition, value FROM positions ORDER BY sequence, rowid")
-        for partition, value in rows:
-            yield partition, self._decode_value(value, Position)
+        return [(partition, self._decode_value(value, Position)) for partition, value in rows]
 
     def replace_positions(self, sequence: int, positions: Mapping[str, Position]) -> None:
         self._execute("DELETE FROM positions")
@@ -146,9 +142,8 @@ class FeedState:
 
     def write_positions(self, sequence: int, positions: Mapping[str, Position]) -> None:
         for partition, position in positions.items():
-            self._execute(
-                "REPLACE INTO positions VALUES (?, ?, ?)", partition, sequence, _encode_value(position)
-            )
+            value = _encode_value(position)
+            self._execute("REPLACE INTO positions VALUES (?, ?, ?)", partition, sequence, value)
             self._execute(
                 "DELETE FROM positions WHERE partition = ?1 AND sequence < "
                 "(SELECT max(sequence) FROM positions WHERE partition = ?1 AND sequence < ?2)",

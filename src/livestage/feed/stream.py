@@ -4,6 +4,7 @@ A chunk is stored before any batch with its rows is submitted, so the deletion o
 """
 
 import abc
+import itertools
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple, NoReturn
@@ -39,14 +40,12 @@ class Stream(abc.ABC):
         """Continue after `cursor`. Rows that complete no batch are left for the next run."""
         self._source.prepare_schema()
         self._resume(cursor)
-        for chunk in self._source.read_chunks(self._read_positions):
+        for chunk in itertools.chain(self._source.read_chunks(self._read_positions), [None]):
             self._state.properties.schema = self._source.schema
             if chunk is None:
                 self._finish_pass()
             else:
                 self._add_chunk(chunk)
-        self._state.properties.schema = self._source.schema
-        self._finish_pass()
 
     @abc.abstractmethod
     def finish_run(self) -> int:

@@ -2,6 +2,7 @@
 
 import bz2
 import contextlib
+import ctypes
 import errno
 import glob
 import gzip
@@ -9,10 +10,11 @@ import io
 import lzma
 import os
 import stat
+import struct
 import time
 import zipfile
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -23,6 +25,10 @@ from livestage.protocol.errors import InvalidInputError
 SETTLE_TIME_S = 1.0
 """A file without a visible writer counts as complete once it has been unmodified for this long."""
 _BLOCK_BYTES = 1 << 20
+_statx = getattr(ctypes.CDLL(None), "statx", lambda *_: -1)
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
+Birth = tuple[int, int] | None
+"""A file's inode and creation time in ns, if the file system stores it. A reused inode has another time."""
 
 
 class ReadError(InvalidInputError):
@@ -146,6 +152,12 @@ def read_start(file: ListedFile, size: int) -> bytes:
     return b""
 
 
+def read_birth(file: ListedFile) -> Birth:
+    is_read = _statx(_AT_FDCWD, os.fsencode(file.path), 0, _STATX_BTIME, data := (ctypes.c_int64 * 32)()) == 0
+    mask, inode, seconds, nanoseconds = struct.unpack_from("=I28xQ40xqI", data)
+    return (inode, seconds * 10**9 + nanoseconds) if is_read and mask & _STATX_BTIME else None
+
+
 def wait_until_settled(file: ListedFile) -> bool:
     """Return whether the file is still as it was listed when it has had `SETTLE_TIME_S` to change."""
     age_s = max(0.0, time.time() - file.modification_time_ns / 1e9)
@@ -186,7 +198,7 @@ def _get_signature(status: os.stat_result) -> Signature:
     return Signature(status.st_ino, status.st_size, status.st_ctime_ns)
 
 
-def _open_zip_member(file: io.FileIO) -> Any:
+def _open_zip(file: io.FileIO) -> Any:
     archive = zipfile.ZipFile(file)
     names = [name for name in archive.namelist() if not name.endswith("/") and "__MACOSX/" not in name]
     if len(names) != 1:
@@ -194,9 +206,4 @@ def _open_zip_member(file: io.FileIO) -> Any:
     return archive.open(names[0])
 
 
-_DECOMPRESSORS: dict[str, Callable[[Any], Any]] = {
-    "gz": gzip.open,
-    "bz2": bz2.open,
-    "xz": lzma.open,
-    "zip": _open_zip_member,
-}
+_DECOMPRESSORS: dict[str, Any] = {"gz": gzip.open, "bz2": bz2.open, "xz": lzma.open, "zip": _open_zip}

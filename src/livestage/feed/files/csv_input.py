@@ -1,7 +1,7 @@
 """What the file source and the pipe source share: the options, and a schema that grows with new headers."""
 
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import NamedTuple
 
 from livestage.feed.csv_reader.reader import CsvReader
@@ -38,7 +38,7 @@ class CsvInput:
         self.notices = notices
         self.options = options
         self.is_schema_proposed = options.is_schema_proposed
-        self.is_fed_earlier: Callable[[ListedFile], bool] = lambda _: False
+        self.is_fed_earlier: Callable[[ListedFile, Collection[str]], bool] = lambda *_: False
 
     def extend_schema(self, files: Sequence[SampleFile], can_wait: bool) -> bool:
         """Return `False` if the schema needs more rows, and `can_wait`."""

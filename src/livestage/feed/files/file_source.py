@@ -12,6 +12,7 @@ from livestage.feed.files.csv_input import CsvInput, ReadOptions
 from livestage.feed.files.identity import CopyInDoubtError, Declarations, FileIndex
 from livestage.feed.files.scan import Scan, ScanHistory, list_samples
 from livestage.feed.notices import Notices
+from livestage.feed.proposer.samples import SampleFile
 from livestage.feed.schema import Schema
 from livestage.feed.source import Chunk, Position, SourceChangedError
 from livestage.protocol.errors import InvalidInputError
@@ -34,10 +35,12 @@ class FileSource(CsvInput):
         self._history = ScanHistory(index, options.declarations)
         self._doubt_times: dict[str, float] = {}
 
+    def read_samples(self) -> list[SampleFile]:
+        return list_samples(self._list_files(), self.options.should_follow)
+
     def prepare_schema(self) -> None:
-        should_follow = self.options.should_follow
         while not self.is_schema_proposed:
-            if not self.extend_schema(list_samples(self._list_files(), should_follow), should_follow):
+            if not self.extend_schema(self.read_samples(), self.options.should_follow):
                 time.sleep(POLL_INTERVAL_S)
 
     def check_partitions(

@@ -1,4 +1,4 @@
-"""Decides from its rows which partition a file continues. It does no I/O.
+"""Decides from its rows which partition a file continues. It reads no file.
 
 A partition is named after the digest of its first row, and a file continues it if it starts with all the rows
 that were read from it. Independent files can share a first row, so files differ if their *heads* differ,
@@ -19,8 +19,9 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from livestage.feed.files.access import ListedFile, Signature
+from livestage.feed.files.access import Birth, ListedFile, Signature, read_birth
 from livestage.feed.files.names import Rotations, get_unrotated_base, remove_compression_suffix
+from livestage.feed.schema import Schema
 from livestage.feed.source import Position, SourceChangedError
 
 _KEY_LENGTH = 16
@@ -52,8 +53,7 @@ class FileRecord(Struct, frozen=True, array_like=True):
 
     partition: str
     modification_time_ns: int
-    inode: int
-    size: int
+    birth: Birth
     header: tuple[str, ...] | None
     is_link: bool
     end: Position | None = None
@@ -69,6 +69,8 @@ class FileIndex:
     records: MutableMapping[str, FileRecord] = field(default_factory=dict)
     heads: MutableMapping[str, int | None] = field(default_factory=dict)
     """By partition, the digest of its head. It is 0 if all rows so far are equal, and `None` if unknown."""
+    headers: set[tuple[str, ...]] = field(default_factory=set)
+    earlier_schemas: list[Schema] = field(default_factory=list)
 
 
 class Probe(NamedTuple):
@@ -125,9 +127,8 @@ class Identifier:
         """As they were before this scan."""
         self._unseen_partitions = positions.keys() - self._heads.keys()
         """The index was lost, or is older than these."""
-        for partition, position in positions.items():
-            if partition in self._unseen_partitions:
-                self._records[position.name] = FileRecord(partition, 0, 0, 0, None, False)
+        for partition in filter(self._unseen_partitions.__contains__, positions):
+            self._records[positions[partition].name] = FileRecord(partition, 0, None, None, False)
         self._earlier_names: dict[str, list[str]] = {}
         for name, record in self._records.items():
             self._earlier_names.setdefault(record.partition, []).append(name)
@@ -186,17 +187,13 @@ class Identifier:
 
     def find_match(self, name: str, probe: Probe) -> str | None:
         """Of several, prefer a partition that no other file has, and then the longest."""
-        return max(
-            (item for item in self._list_candidates(name, probe) if self._has_rows(probe, item)),
-            key=lambda item: (
-                self._holders.get(item, [name])[0] == name,
-                self._positions[item].offset,
-                self._has_time(probe, item),
-                self._had_partition(name, item),
-                self._is_related(name, item),
-            ),
-            default=None,
-        )
+
+        def get_rank(item: str) -> tuple[int, ...]:
+            hints = self._has_time(probe, item), self._had_partition(name, item), self._is_related(name, item)
+            return self._holders.get(item, [name])[0] == name, self._positions[item].offset, *hints
+
+        matches = (item for item in self._list_candidates(name, probe) if self._has_rows(probe, item))
+        return max(matches, key=get_rank, default=None)
 
     def find_edited_partition(self, name: str, probe: Probe) -> str | None:
         """Return the name's earlier partition if the file starts like it, but no file has all its rows."""
@@ -237,14 +234,13 @@ class Identifier:
     def _identify_successor(self, name: str, probe: Probe, partition: str) -> Decision:
         """The file is the only one with the partition's rows."""
         is_related, earlier_names = self._is_related(name, partition), self._earlier_names.get(partition, [])
-        is_explained = (is_unseen := partition in self._unseen_partitions) or bool(earlier_names)
-        if self._heads.get(partition) != 0:
-            is_explained = is_related or is_unseen or self._is_renamed(name, probe, partition)
-        elif not (self.rotations.is_rotated(name) or self._has_time(probe, partition)):
-            is_explained &= not all(map(self.rotations.is_rotated, earlier_names))
+        is_explained = is_related or self._is_renamed(name, probe, partition)
+        if self._heads.get(partition) == 0:
+            is_older = self.rotations.is_rotated(name) or self._has_time(probe, partition)
+            is_explained &= any(is_older or not self.rotations.is_rotated(other) for other in earlier_names)
         if self._rules.is_strict and not is_explained:
             change = f"{name} starts with {self._describe_rows(partition)}, which was removed"
-            return self._resolve_doubt(name, probe, partition, change, Decision(partition))
+            return self._resolve_doubt(name, probe, partition, change)
         if not is_related:
             self._report(f"{name} starts with {self._describe_rows(partition)}, and is read as that file")
         return Decision(partition)
@@ -264,7 +260,7 @@ class Identifier:
         if was_accepted or (is_part and probe.head.offset and self._heads.get(partition) != 0):
             return Decision(partition)
         change = f"{name} is either a copy of {original_name}, or other data with equal rows"
-        return self._resolve_doubt(name, probe, partition, change, Decision(partition), is_copy=True)
+        return self._resolve_doubt(name, probe, partition, change, is_copy=True)
 
     def _is_early_copy(self, name: str, probe: Probe, partition: str) -> bool:
         """`copytruncate` leaves a copy without the rows that were read just before the truncation."""
@@ -274,17 +270,12 @@ class Identifier:
         return has_head and is_part and is_recent and self._holders.get(partition, [name]) == [name]
 
     def _resolve_doubt(
-        self,
-        name: str,
-        probe: Probe,
-        partition: str,
-        change: str,
-        continued: Decision | None = None,
-        is_copy: bool = False,
+        self, name: str, probe: Probe, partition: str, change: str, is_copy: bool = False
     ) -> Decision:
         count = self._positions[partition].offset
         if self._declarations.is_continued(name):
-            return continued or self._create_decision(probe)._replace(skipped_count=count)
+            is_same = is_copy or self.find_match(name, probe) == partition
+            return Decision(partition) if is_same else Decision(self._create_decision(probe).partition, count)
         should_wait = is_copy and self._rules.can_wait
         if (self._declarations.is_new(name) and not should_wait) or not self._rules.is_strict:
             return self._create_decision(probe)
@@ -329,11 +320,10 @@ class Identifier:
         return bool(earlier_names) and holders[0] == name and is_renamed
 
     def _is_renamed(self, name: str, probe: Probe, partition: str) -> bool:
-        """A renaming keeps the time, or the inode of a file that has grown. A mirror can shift all names."""
-        earlier_names, (inode, size, _) = self._earlier_names.get(partition, []), self._files[name].signature
-        records = (self._records[earlier_name] for earlier_name in earlier_names)
-        has_grown = any(record.inode == inode and record.size < size for record in records)
-        return has_grown or self._has_time(probe, partition) or any(n in self._files for n in earlier_names)
+        """A renaming keeps the modification time, or the inode. A mirror can shift all names."""
+        earlier_names, birth = self._earlier_names.get(partition, []), read_birth(self._files[name])
+        is_same = birth is not None and any(self._records[other].birth == birth for other in earlier_names)
+        return is_same or self._has_time(probe, partition) or any(n in self._files for n in earlier_names)
 
     def _has_time(self, probe: Probe, partition: str) -> bool:
         records = (self._records[name] for name in self._earlier_names.get(partition, ()))

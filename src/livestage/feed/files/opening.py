@@ -4,14 +4,12 @@ import os
 import sys
 from pathlib import Path
 
-from livestage.feed.files.access import list_files
 from livestage.feed.files.csv_input import ReadOptions
 from livestage.feed.files.file_source import FileSource
 from livestage.feed.files.identity import FileIndex
 from livestage.feed.files.pipe_source import PipeSource
-from livestage.feed.files.scan import list_samples
 from livestage.feed.notices import Notices
-from livestage.feed.proposer.proposal import SampleFile, SeriesProposer
+from livestage.feed.proposer.proposal import SeriesProposer
 from livestage.feed.schema import Schema
 from livestage.protocol.errors import InvalidInputError
 
@@ -39,9 +37,3 @@ def create_source(
     if not (path.is_file() or path.is_dir()):
         return PipeSource(path.name, os.open(path, os.O_RDONLY), schema, notices, options)
     return FileSource(path, schema, notices, options, index)
-
-
-def list_sample_files(path: Path, notices: Notices) -> list[SampleFile]:
-    if isinstance(source := open_source(path, Schema(), notices), PipeSource):
-        return [source.read_sample()]
-    return list_samples(list_files(path, notices), should_follow=False)

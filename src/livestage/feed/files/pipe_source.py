@@ -36,7 +36,7 @@ class PipeSource(CsvInput):
 
     def prepare_schema(self) -> None:
         while not self.is_schema_proposed:
-            samples = [self.read_sample()]
+            samples = self.read_samples()
             self.extend_schema(samples, not self._has_ended and len(self._sample) < MAX_SAMPLE_BYTES)
 
     def check_partitions(
@@ -69,7 +69,7 @@ class PipeSource(CsvInput):
         if sum(chunk.get_position().offset for chunk in self._last_chunks) < start.offset:
             raise error
 
-    def read_sample(self) -> SampleFile:
+    def read_samples(self) -> list[SampleFile]:
         """Extend the sample by what arrives in `SAMPLE_TIME_S`, after waiting for the first byte."""
         self._poller.poll()
         deadline, is_stream = time.monotonic() + SAMPLE_TIME_S, self.options.is_stream
@@ -79,7 +79,7 @@ class PipeSource(CsvInput):
                 break
             self._sample += self._read_bytes()
         is_complete = self._has_ended and not self.options.should_follow
-        return SampleFile(self.name, lambda size: bytes(self._sample[:size]), is_complete)
+        return [SampleFile(self.name, lambda size: bytes(self._sample[:size]), is_complete)]
 
     def _find_repeated_partition(self, positions: Mapping[str, Position]) -> str | None:
         """Series need no identity, since their repeated rows add nothing."""

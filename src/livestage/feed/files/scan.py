@@ -1,5 +1,6 @@
 """One pass over the listed files. It first probes the changed ones, and then reads them in order."""
 
+import contextlib
 import glob
 import itertools
 import os
@@ -10,14 +11,16 @@ from functools import cache, partial
 
 from msgspec import structs
 
+from livestage.feed.csv_reader.reader import CsvReader
 from livestage.feed.files import access, identity
 from livestage.feed.files.access import FileChangedError, ListedFile, ReadError, Signature, read_start
 from livestage.feed.files.csv_input import CsvInput
 from livestage.feed.files.identity import Decision, Declarations, FileIndex, FileRecord, Probe, get_key
 from livestage.feed.files.names import Rotations, is_compressed, remove_compression_suffix
 from livestage.feed.files.scanner import FileScanner, list_row_values, skip_rows
+from livestage.feed.notices import Notices
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, SampleFile
-from livestage.feed.schema import SampleTooSmallError, SchemaError, UnknownHeaderError
+from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError, UnknownHeaderError
 from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
 from livestage.protocol.errors import InvalidInputError
 
@@ -98,13 +101,12 @@ class Scan:
                 self._default_headers[name] = own.header if own else header
                 self._inspect_file(name)
                 header = self._headers.get(name) or header
+        index.headers.update(filter(None, self._headers.values()))
         self._identifier.add_holders(self._probes)
 
     def check_partitions(self, submitted: Mapping[str, Position]) -> dict[str, bool]:
         """See `Source.check_partitions`."""
-        statuses = {
-            partition: True for partition in self._positions if self._identifier.has_holder(partition)
-        }
+        statuses = dict.fromkeys(filter(self._identifier.has_holder, self._positions), True)
         for name, probe in self._probes.items():
             if (partition := self._identifier.find_edited_partition(name, probe)) is not None:
                 position = submitted.get(partition, Position())
@@ -193,9 +195,7 @@ class Scan:
             end = scanner.position
         head = scanner.head
         # An earlier run may have read the unterminated last line.
-        if end is not None and (
-            end.offset or not scanner.has_partial_line() or self._is_last_line_complete(name)
-        ):
+        if end and (end.offset or not scanner.has_partial_line() or self._is_last_line_complete(name)):
             try:
                 for chunk in scanner.scan_last_line():
                     record_digests(chunk)
@@ -232,8 +232,8 @@ class Scan:
             if decision.skipped_count:
                 yield self._create_start_chunk(name, decision)
         scanner, start = item.scanner, self._positions.get(item.partition, Position())
-        header, (inode, size, _) = self._headers[name], file.signature
-        record = FileRecord(item.partition, file.modification_time_ns, inode, size, header, file.is_link)
+        header, birth = self._headers[name], access.read_birth(file)
+        record = FileRecord(item.partition, file.modification_time_ns, birth, header, file.is_link)
         self._records[name], error = record, FileChangedError(f"{name} was rewritten while it was read")
         for chunk in skip_rows(self._iterate_chunks(name, item, start), start, error):
             if not item.partition.startswith(get_key(scanner.first_digest or 0)):
@@ -244,9 +244,8 @@ class Scan:
         is_stable = item.is_verified and file.signature.change_time_ns < self._stable_time_ns
         item.signature = file.signature if is_stable else None
         if scanner.has_partial_line():
-            self._source.notices.report_names(
-                "waiting for the rest of", [name] * (is_stable or not self._source.options.should_follow)
-            )
+            if is_stable or not self._source.options.should_follow:
+                self._source.notices.report_names("waiting for the rest of", [name])
         else:
             self._records[name] = structs.replace(record, end=scanner.position, signature=item.signature)
         if self._source.options.should_follow and not scanner.has_ended:
@@ -286,12 +285,23 @@ class Scan:
     def _check_new_file(self, name: str, probe: Probe) -> None:
         """Raise if a file whose start matches no partition may still be misread or repeated."""
         remedy = f"or pass --new-file {glob.escape(name)}"
-        if self._headers[name] is None and any(self._headers.values()):
+        if self._headers[name] is None and self._history.index.headers:
             raise SourceChangedError(f"{name} has no header, unlike other files", f"Add it, {remedy}")
         current = self._identifier.find_unrotated_file(name) if probe.head.offset == 2 else None
         is_excerpt = current and next(self._iterate_row_pairs(name), ()) in self._iterate_row_pairs(current)
-        if is_excerpt or self._source.is_fed_earlier(self.files[name]):
+        is_fed = any(self._has_fed_head(name, probe, item) for item in self._history.index.earlier_schemas)
+        if is_excerpt or is_fed or self._source.is_fed_earlier(self.files[name], self._positions):
             raise SourceChangedError(f"{name} starts with rows that were fed", f"Delete them, {remedy}")
+
+    def _has_fed_head(self, name: str, probe: Probe, schema: Schema) -> bool:
+        """Whether an earlier `schema` gives the file other first rows, which are those of a partition."""
+        schema, header = structs.replace(schema, on_invalid="skip"), self._default_headers[name]
+        scanner = FileScanner(CsvReader(name, schema, Notices(lambda _: None), default_header=header), "")
+        with contextlib.suppress(SchemaError):
+            any(scanner.head.offset for _ in scanner.iterate_chunks(self.files[name]))
+        key, heads = get_key(scanner.first_digest or 0), self._history.index.heads
+        is_changed = self._source.options.is_strict() and (key, scanner.head) != (probe.key, probe.head)
+        return is_changed and key in self._positions and heads.get(key) in (None, 0, scanner.head.digest)
 
     def _iterate_row_pairs(self, name: str) -> Iterator[tuple[bytes, ...]]:
         chunks = self._create_scanner(name, is_quiet=True).iterate_chunks(self.files[name])
@@ -328,11 +338,8 @@ class Scan:
     def _is_last_line_complete(self, name: str) -> bool:
         """Decide it for an unterminated line. `copytruncate` can cut a row, and leaves no header behind."""
         file, names = self.files[name], self._groups[self._rotations.get_current_name(name)]
-        uncompressed_name = remove_compression_suffix(name)
-        later_names = [
-            n for n in names[names.index(name) :] if remove_compression_suffix(n) != uncompressed_name
-        ]
-        if later_names:
+        plain_name, rest = remove_compression_suffix(name), names[names.index(name) :]
+        if later_names := [other for other in rest if remove_compression_suffix(other) != plain_name]:
             start, next_start = (read_start(self.files[n], _COMPARED_BYTES) for n in (name, later_names[0]))
             if next_start.startswith(start) or start.startswith(next_start):
                 return False

@@ -1,0 +1,153 @@
+"""No row is lost or repeated after an inode is reused, or a header, a file or the state file is deleted."""
+
+import os
+
+import pytest
+
+from livestage.feed.files import access
+from livestage.feed.schema import Layout, Role
+from livestage.feed.source import SourceChangedError
+from tests.feed.receivers import HEADER, append_text, format_rows
+from tests.feed.trials import compress_file, replace_file, wait_for_stable_signatures
+
+
+@pytest.mark.parametrize("is_state_lost", [False, True])
+@pytest.mark.parametrize(("row_count", "stop"), [(1, 12), (10, 12), (10, 10)])
+def test_file_in_the_inode_of_a_removed_one_needs_a_declaration(trial, row_count, stop, is_state_lost):
+    path = trial.write_rows("port1.csv", 0, row_count)
+    inode = path.stat().st_ino
+    wait_for_stable_signatures()
+    trial.run_feed()
+    path.unlink()
+    # ext4 assigns the lowest free inode. Other file systems may reuse none.
+    for index in range(1000):
+        (path := trial.spool / f".{index}").touch()
+        if path.stat().st_ino == inode:
+            break
+    path.rename(trial.spool / "port2.csv").write_text(HEADER + format_rows(0, stop))
+    if is_state_lost:
+        trial.state_path.unlink()
+    with pytest.raises(SourceChangedError, match=r"port2\.csv starts with .* --new-file port2\.csv"):
+        trial.run_feed()
+    trial.run_feed(new_files=["port2.csv"])
+    trial.run_feed()
+    assert trial.list_indices() == [*range(row_count), *range(stop)]
+
+
+@pytest.mark.parametrize("missing", ["state", "birth_time"])
+def test_renamed_file_that_has_grown_needs_a_declaration_without_its_birth_time(trial, monkeypatch, missing):
+    if missing == "birth_time":
+        monkeypatch.setattr(access, "_statx", lambda *_: -1)
+    os.utime(path := trial.write_rows("port1.csv", 0, 10), (0, 1))
+    trial.run_feed()
+    append_text(path.rename(trial.spool / "port2.csv"), format_rows(10, 12))
+    if missing == "state":
+        trial.state_path.unlink()
+    with pytest.raises(SourceChangedError, match=r"--continue-file port2\.csv"):
+        trial.run_feed()
+    trial.run_feed(continued_files=["port2.csv"])
+    trial.run_feed()
+    assert trial.list_indices() == list(range(12))
+
+
+@pytest.mark.parametrize("is_removal_seen", [False, True])
+def test_file_without_a_header_is_refused_after_all_files_with_one_were_deleted(trial, is_removal_seen):
+    path = trial.write_rows("a.csv", 0, 10)
+    trial.run_feed()
+    path.unlink()
+    if is_removal_seen:
+        trial.run_feed()
+    (trial.spool / "b.csv").write_text(format_rows(10, 20))
+    with pytest.raises(SourceChangedError, match=r"b\.csv has no header"):
+        trial.run_feed()
+    trial.run_feed(new_files=["b.csv"])
+    assert trial.list_indices() == list(range(20))
+
+
+def test_source_without_any_header_takes_its_stated_layout(trial):
+    (trial.spool / "a.csv").write_text(format_rows(0, 10))
+    names = "time", "value"
+    trial.run_feed(layouts=(Layout(header=names),), columns=dict.fromkeys(names, Role.NUMBER))
+    replace_file(trial.spool / "a.csv", format_rows(10, 20), "b.csv")
+    trial.run_feed()
+    assert trial.list_indices() == list(range(20))
+
+
+@pytest.mark.parametrize(
+    ("keys", "name"), [({"columns": {"time": Role.IGNORE}}, "columns.time"), ({"missing": ("0",)}, "missing")]
+)
+def test_stated_key_that_the_state_file_lacks_must_be_given_again(trial, keys, name):
+    trial.write_rows("a.csv", 0, 10)
+    trial.run_feed(**keys)
+    append_text(trial.spool / "a.csv", format_rows(10, 12))
+    trial.run_feed()
+    compress_file((trial.spool / "a.csv").rename(trial.spool / "zold" / "a.csv"))
+    trial.state_path.unlink()
+    for _ in range(2):
+        with pytest.raises(SourceChangedError, match=rf"lacks the schema's keys \['{name}'\]"):
+            trial.run_feed()
+    trial.run_feed(**keys)
+    trial.write_rows("b.csv", 12, 14)
+    trial.run_feed()
+    assert trial.list_indices() == list(range(14))
+
+
+LOST_STATE_XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the file looks new")
+
+
+@pytest.mark.parametrize(
+    ("keys", "is_state_lost"),
+    [
+        ({"missing": ("0",)}, False),
+        ({"missing": ("1",)}, False),
+        ({"columns": {"time": Role.IGNORE}}, False),
+        pytest.param({"missing": ("0",)}, True, marks=LOST_STATE_XFAIL),
+    ],
+)
+def test_moved_file_is_refused_after_a_key_has_changed_its_values(trial, keys, is_state_lost):
+    path = trial.write_rows("a.csv", 0, 10)
+    trial.run_feed()
+    compress_file(path.rename(trial.spool / "zold" / "a.csv"))
+    if is_state_lost:
+        trial.state_path.unlink()
+    with pytest.raises(SourceChangedError, match=r"a\.csv\.gz starts with rows that were fed"):
+        trial.follow_until_timeout(**keys)
+    assert trial.list_indices() == list(range(10))
+
+
+@pytest.mark.parametrize(
+    ("identity", "expected"), [("content", range(12)), ("path", [*range(10), *range(12)])]
+)
+def test_file_with_the_rows_of_a_truncated_one_is_its_copy_unless_the_path_identifies(
+    trial, identity, expected
+):
+    """The manual states this limit."""
+    path = trial.write_rows("port1.csv", 0, 10)
+    trial.run_feed(identity=identity)
+    trial.write_rows("port2.csv", 0, 12)
+    os.truncate(path, 0)
+    trial.run_feed()
+    assert trial.list_indices() == list(expected)
+
+
+@pytest.mark.parametrize(("option", "start"), [("new_files", 10), ("continued_files", 0)])
+def test_rotation_without_a_fed_part_has_the_files_of_an_edit(trial, option, start):
+    """The file has new rows, or the fed ones with other values. The manual states this limit."""
+    path = trial.write_rows("a.csv", 0, 10)
+    trial.run_feed()
+    replace_file(path, HEADER + format_rows(10, 22))
+    with pytest.raises(SourceChangedError, match=r"a\.csv does not start with the 10 rows"):
+        trial.run_feed()
+    trial.run_feed(**{option: ["a.csv"]})
+    assert trial.list_indices() == [*range(10), *range(20 - start, 22)]
+
+
+@pytest.mark.xfail(raises=SourceChangedError, strict=True, reason="no cursor has the other positions")
+def test_feed_continues_without_its_state_file_after_a_batch_of_many_files(trial):
+    for index in range(100):
+        trial.write_rows(f"{index}.csv", index, index + 1)
+    trial.run_feed(rows_per_batch=100)
+    trial.state_path.unlink()
+    trial.write_rows("100.csv", 100, 102)
+    trial.run_feed()
+    assert trial.list_indices() == list(range(102))
