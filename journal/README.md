@@ -45,6 +45,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Slow calls and hung loads](slow-calls.md)
 - [Progress clocks](progress-clocks.md)
 - [Placement and membership changes](placement.md)
+- [One reconciler and one copy queue](reconciler.md)
 - [How many holders a stage has](holder-count.md)
 - [Stages that did not regain their holders](redundancy.md)
 - [Keeping a stage whose holders all leave](drain-deadlines.md)
@@ -260,11 +261,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A probe's temporary file survived a restart](bugs/probe-file-survives-restart.md)
 - [Two learners of one host kept replacing each other](bugs/learners-of-one-host-replace-each-other.md)
 - [A drain got the spare whose disk was hung](bugs/drain-prefers-spare-with-hung-disk.md)
-- [Wrong results in two stages are repaired in series (open)](bugs/wrong-results-in-two-stages.md)
+- [Wrong results in two stages are repaired in series](bugs/wrong-results-in-two-stages.md)
 - [A replaced learner was not reported](bugs/replaced-learner-is-not-reported.md)
-- [Frequent updates hide a stuck step (open)](bugs/frequent-updates-hide-stuck-step.md)
-- [Nine learners of two holders need over two minutes (open)](bugs/many-learners-share-two-holders.md)
-- [An export just after another pin stalls training on slow disks (open)](bugs/export-waits-for-spill.md)
+- [Frequent updates hide a stuck step](bugs/frequent-updates-hide-stuck-step.md)
+- [Nine learners of two holders need over two minutes](bugs/many-learners-share-two-holders.md)
+- [An export just after another pin stalls training on slow disks](bugs/export-waits-for-spill.md)
 - [An update that enlarges the state keeps the first `state_bytes` (open)](bugs/update-enlarges-state.md)
 - [A worker that restarted after its deadline stayed drained](bugs/restart-after-deadline-stayed-drained.md)
 - [A spare's cooldown let a reclaim take a stage](bugs/cooldown-starves-a-drain.md)
@@ -315,7 +316,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A restart by SIGTERM cancelled the operator's drain](bugs/sigterm-restart-cancels-drain.md)
 - [A spare with a read-only disk was reported as healthy](bugs/spare-with-failed-disk-is-healthy.md)
 - [A cancelled rollback left a temporary file after a failed write](bugs/staged-record-after-failed-write.md)
-- [A holder waits for a damaged record that no peer has (open)](bugs/holder-waits-for-damaged-record.md)
+- [A holder waits for a damaged record that no peer has](bugs/holder-waits-for-damaged-record.md)
 - [A returning worker exited without the earlier `python`](bugs/worker-exits-without-earlier-python.md)
 - [A returning worker refused the job without the earlier code](bugs/returning-worker-builds-earlier-revision.md)
 - [A reused inode hid a new file where birth times are unknown](bugs/feed-reused-inode.md)
