@@ -79,7 +79,11 @@ except in the last column. Training sends for 0.65 s and computes for 0.35 s, an
 - **Jitter** raises the target to twice the median change between rounds. Without that the share was 9%. With four times the change, the window's own oscillation
   raised its target, and the step beside training took 1.83 s instead of 1.34 s at the middle priority.
 - **Long routes** had a second cause: the window grew by 3% a round at 200 ms. It now grows by half while it sees no queue; without that the share was 41%. On a link
-  of 15 kB/s that growth timed out another learner's first request, so it ends at a base of 0.33 s.
+  of 15 kB/s that growth timed out another learner's first request, so above a base of 0.33 s it starts only once two requests in flight cause no queue.
+- **Satellite routes.** At first that growth ended at 0.33 s, and a window always had three requests, whose own wire time looked like a queue. Over 30 s, a critical copy at
+  600 ms got 7% of a 10 Mbit/s link. The growth alone gives 25%, and with requests of at most 50 ms of wire time it is 65%. After a rise to 600 ms it is 61% instead of 18%.
+  Requests of 20 ms gave 70%, but a simulated stage with a slow link then took over 120 s to regain its holders, against 71 s before and 76 s now.
+  The cost: at 400 ms, a background copy beside training takes 40% of the link instead of 13%, and the step 3.0 s instead of 2.5 s.
 
 No measurement of delay separates every case, as the steady rise shows. So the deadline decides: a view has the time left, and a learner whose estimate
 is within a factor of 1.5 of it, less 5 s, uses a target of 100 ms. So do batches, and copies for which commits wait.

@@ -39,6 +39,17 @@ def test_window_fills_a_long_route_within_seconds():
     assert share > 0.85
 
 
+@pytest.mark.parametrize("change_s", [0.0, CHANGE_S])
+@pytest.mark.parametrize("round_trip_s", [0.4, 0.6])
+@pytest.mark.parametrize("link_mbps", [10, 100])
+def test_window_fills_a_satellite_route(link_mbps, round_trip_s, change_s):
+    def get_round_trip(now_s: float) -> float:
+        return 0.01 if now_s < change_s else round_trip_s
+
+    share, _ = measure_copy(link_mbps * 1e6 / 8, get_round_trip, 20.0, 40.0)
+    assert share > 0.85
+
+
 @pytest.mark.parametrize(("jitter_s", "min_share"), [(0.01, 0.85), (0.03, 0.75), (0.06, 0.6), (0.15, 0.4)])
 def test_jitter_does_not_starve_a_copy(jitter_s, min_share):
     generator = random.Random(1)

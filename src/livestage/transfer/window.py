@@ -23,7 +23,9 @@ MAX_REQUEST_SIZE = 1 << 20
 MAX_WINDOW_SIZE = 32 << 20
 MIN_SHARE = 0.1
 """The fraction of its highest measured rate that a copy keeps under any competition."""
-_REQUESTS_PER_WINDOW = 3
+_MIN_REQUESTS_PER_WINDOW = 3
+_MAX_REQUEST_WIRE_S = 0.05
+"""A request's own wire time is part of its delay, so a long route gets more requests, not larger ones."""
 _RATE_INTERVAL_S = 0.25
 _MIN_TIMEOUT_S = 1.0
 _MAX_TIMEOUT_S = 8.0
@@ -32,8 +34,11 @@ _MIN_TARGET_FRACTION = 0.25
 _EMPTY_QUEUE_FRACTION = 0.25
 """A delay within this fraction of the target above the base shows an empty queue."""
 _EMPTY_QUEUE_GROWTH = 1.5
-_MAX_FAST_GROWTH_BASE_S = _MIN_TIMEOUT_S / 3
-"""A longer base is the wire time of a slow link, on which an overshoot times out other windows' requests."""
+_MIN_SLOW_LINK_BASE_S = _MIN_TIMEOUT_S / 3
+"""Such a base can be the wire time of a slow link, on which an overshoot times out other windows' requests.
+
+It is a long route if two requests in flight cause no queue.
+"""
 _MIN_BASE_LIFETIME_S = 1.0
 _BASE_LIFETIME_ROUNDS = 24
 _DRAIN_ROUND_COUNT = 3
@@ -89,7 +94,9 @@ class DelayWindow:
     def get_request_size(self) -> int:
         """Return the length of the next request, or 0 if the window is full."""
         limit = min(self.size, self._drain_size) if self._remaining_drain_rounds > 1 else self.size
-        size = int(limit / _REQUESTS_PER_WINDOW) // MIN_REQUEST_SIZE * MIN_REQUEST_SIZE
+        route_s = self._base_delay_s if self._recent_delays_s else 0.0
+        request_count = max(_MIN_REQUESTS_PER_WINDOW, route_s / _MAX_REQUEST_WIRE_S)
+        size = int(limit / request_count) // MIN_REQUEST_SIZE * MIN_REQUEST_SIZE
         size = min(MAX_REQUEST_SIZE, max(MIN_REQUEST_SIZE, size))
         return size if self.in_flight_bytes + size <= limit else 0
 
@@ -123,7 +130,10 @@ class DelayWindow:
         else:
             # A round's minimum lags one round behind a change, so apply half of it.
             factor = math.sqrt((self._base_delay_s + target_s) / delay_s)
-            if is_queue_empty and self._base_delay_s < _MAX_FAST_GROWTH_BASE_S:
+            may_be_slow_link = (
+                self._base_delay_s >= _MIN_SLOW_LINK_BASE_S and self._round_peak_bytes < 2 * MIN_REQUEST_SIZE
+            )
+            if is_queue_empty and not may_be_slow_link:
                 factor = max(factor, _EMPTY_QUEUE_GROWTH)
             self._scale_window(factor)
             if is_queue_empty:
