@@ -17,6 +17,21 @@ All were found by the review of weakened tests at 5548648.
 | After overlapping faults, the audit starts P4's 30 s only when they end | Open. Those faults can leave no majority, and the audit does not record when one returns |
 | The promises are not checked on 240 separate machines with the current code | Open. [Testing](../../docs/testing.md#results) has the commit of each run |
 
+The review of the changes since 4c704af5 found these.
+
+| Weakness | Now |
+|---|---|
+| Seed 5595175 no longer flips a bit in a holder's memory, and seed 7300041 has no update during its stall | Both pass without their faults. Directed tests in `test_desired_state.py` have them, and stall for over 30 s with 4c704af5 |
+| No test fails if each generation resets the clock of a holder without a vote | Open. With that mutation, the stall of `test_commits_resume_although_an_update_starts_every_4_s` remains 4.9 s |
+| The seeds of updates and rollbacks need the event in one of twenty runs, not of ten | Kept. All ten earlier seeds still run, and each added one is checked too |
+| A call of 200 or 300 s may be restarted three times, not once | Kept, since a repeated hang needs those restarts. The earlier time limit is restored. `test_very_slow_call_takes_at_most_the_sum_of_its_durations` allows more |
+| The test of slow leaders failed with pauses of 3 s, and then got 1.5 s | The 3 s case is restored with P4's limit only. It commits 16 of 49 steps, up to 25 s apart |
+| A copy with 150 ms of jitter needs 0.4 of its link. The first limit was 0.5, and it gets 0.45 | Open. The window of 4c704af5 got 0.04 |
+| The test of a time table's gap compares the stored series, not the submitted batches | Open. Its values are now exact, but it would miss a wrong window of a right series |
+| A daily label in a column named `export`, with 30 times the previous day's level, was refused, and now gives one series | Kept. A notice names the column as unused, and the same file with an unknown name is still refused |
+| A stream stopped before the rows that contradict a column's role. Its tests now allow 14 more batches, or 5 after an attribute's values become concurrent | Open, in `test_column_roles.py`. No test checks the contents of those batches |
+| Two tests of successors of exports without `compute_version` were expected to fail, and now assert the old buffer and the new random value | A [limit](../../docs/updates.md#exports-without-compute_version). The results did not change |
+
 ## The flapping link
 
 A form that waited 5 s for a promotion before each long drop was not kept: on two saturated cores, one promotion took longer in five runs.

@@ -1,6 +1,7 @@
 """Faults that leave a node running: slow coordinators, lost large packets and a changing delay."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 import pytest
 
@@ -8,7 +9,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 from tests.simulation.degradation_scenarios import MAX_ELECTION_COUNT
 from tests.simulation.profiles import DEGRADATION_SEEDS, SEEDS_PER_GROUP, run_seed
 from tests.simulation.settings import SLOW_COPIES, Settings
-from tests.simulation.simulation import DRAIN_NOTICE_S, create_simulation
+from tests.simulation.simulation import DRAIN_NOTICE_S, RESUME_LIMIT_S, create_simulation
 
 
 @pytest.mark.parametrize("seed", [DEGRADATION_SEEDS.start + 1, DEGRADATION_SEEDS.start + SEEDS_PER_GROUP + 1])
@@ -37,6 +38,22 @@ def test_elections_back_off_if_each_leader_becomes_slow() -> None:
         term = history.term
         cluster.kill_node(cluster.get_leader())
         assert scheduler.run_until(lambda: history.term > term, 1.5), "the takeover timeout stays long"
+
+
+def test_commits_continue_if_each_leader_pauses_for_3_s() -> None:
+    with create_simulation(settings=Settings(step_period_s=2.0)) as simulation:
+        scheduler, history = simulation.scheduler, simulation.history
+        simulation.warm_up()
+        term, commit_times = history.term, [scheduler.now]
+        history.commit_listeners.append(lambda *_: commit_times.append(scheduler.now))
+        for _ in range(30):
+            process = simulation.cluster.get_node(history.leader).process
+            process.pause()
+            scheduler.run_for(3)
+            process.resume()
+            scheduler.run_for(0.3)
+        assert history.term - term <= MAX_ELECTION_COUNT
+        assert max(end - start for start, end in pairwise([*commit_times, scheduler.now])) <= RESUME_LIMIT_S
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -4,7 +4,9 @@ import random
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
+from livestage.protocol.api import RevisionRequest
 from livestage.protocol.health import ConditionKind
 from livestage.storage.worker_disk import get_record_path
 from tests.known_bugs.stalls import assert_commits_resume
@@ -111,6 +113,29 @@ def test_updates_do_not_restart_the_clock_of_a_holder_without_a_vote() -> None:
             assert scheduler.now < deadline
             update_job(simulation, max_lag_steps=2 + history.generation % 2)
             scheduler.run_for(2)
+
+
+def test_commits_resume_although_an_update_starts_every_4_s() -> None:
+    """No update waits for the previous one. Two of stage 0's three holders cast no vote."""
+    settings = Settings(server_count=7, holders_per_stage=3, data_parallel_size=2, row_counts=(8,))
+    with create_simulation(settings=settings) as simulation:
+        history, scheduler, manifest = simulation.history, simulation.scheduler, simulation.cluster.manifest
+        simulation.warm_up()
+        for node in simulation.cluster.get_holders(0)[1:]:
+            start_fault(simulation, node, "no_input_from_workers")
+        scheduler.run_for(1)
+        head, generation, start_time = history.head, history.generation, scheduler.now
+        while history.head == head:
+            assert scheduler.now - start_time < RESUME_LIMIT_S
+            number = 1 + int((scheduler.now - start_time) / 4)
+            config = structs.replace(manifest.config, max_lag_steps=2 + number % 2)
+            revised = structs.replace(manifest, config=config, revision=number)
+            request = RevisionRequest(revised, number, should_apply=True)
+            simulation.api.call(
+                lambda machine, done, request=request: machine.propose_revision(request, done), lambda _: None
+            )
+            scheduler.run_for(0.1)
+        assert history.generation > generation
 
 
 def test_holder_that_cannot_replay_its_disk_gets_a_copy() -> None:

@@ -16,9 +16,14 @@ from tests.simulation.test_faulty_servers import TWO_HOLDERS
 from tests.simulation.test_shard_faults import SHARDED
 
 
-@pytest.mark.parametrize("delays_s", [(24, 24), (15, 35), (35, 15), (24, 24, 24)])
-def test_call_that_is_slow_on_every_holder_is_left_running(delays_s: tuple[int, ...]) -> None:
-    """One holder restarts once, which delays the commit only if it needs that holder."""
+@pytest.mark.parametrize(
+    ("delays_s", "restart_count"),
+    [((24, 24), 1), ((15, 35), 1), ((35, 15), 1), ((200, 300), 3), ((24, 24, 24), 1)],
+)
+def test_call_that_is_slow_on_every_holder_is_left_running(
+    delays_s: tuple[int, ...], restart_count: int
+) -> None:
+    """One holder restarts after 10, 70 and 190 s, which delays the commit only if it needs that holder."""
     settings = replace(TWO_HOLDERS, holders_per_stage=len(delays_s), server_count=3 * len(delays_s) + 2)
     restart_s = TIMEOUTS.trend_s if len(delays_s) == 2 else 0
     with create_simulation(settings=settings) as simulation:
@@ -38,7 +43,7 @@ def test_call_that_is_slow_on_every_holder_is_left_running(delays_s: tuple[int, 
             "test",
             "a commit",
         )
-        assert (coverage["executor_interrupted"], coverage["halted"]) == (1, 0)
+        assert (coverage["executor_interrupted"], coverage["halted"]) == (restart_count, 0)
 
 
 def test_shard_that_is_slow_on_each_of_its_holders_is_left_running(monkeypatch: pytest.MonkeyPatch) -> None:

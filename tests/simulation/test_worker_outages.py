@@ -278,6 +278,16 @@ def test_cut_stage_boundary_with_shards_and_one_spare(computation_count: int) ->
         assert_commits_resume(simulation)
 
 
+def test_cut_stage_boundary_with_shards_and_a_spare_that_already_runs() -> None:
+    """With two computations per shard, the fifth server would start as a third holder."""
+    settings = Settings(server_count=5, holders_per_stage=2, data_parallel_size=2, computations_per_shard=1)
+    with create_simulation(settings=settings) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        cut_links(simulation, cluster.get_holders(0), cluster.get_holders(1))
+        assert_commits_resume(simulation)
+
+
 def test_holder_that_needs_relayed_inputs_is_replaced() -> None:
     with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
         cluster, history = simulation.cluster, simulation.history

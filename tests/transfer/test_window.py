@@ -50,6 +50,12 @@ def test_window_fills_a_satellite_route(link_mbps, round_trip_s, change_s):
     assert share > 0.85
 
 
+def test_jitter_does_not_shrink_the_window():
+    generator = random.Random(1)
+    share, _ = measure_copy(GIGABIT_BYTES_PER_S, lambda _: 0.01 + generator.uniform(0, 0.01), 2.0, 6.0)
+    assert share > 0.85
+
+
 @pytest.mark.parametrize(("jitter_s", "min_share"), [(0.01, 0.85), (0.03, 0.75), (0.06, 0.6), (0.15, 0.4)])
 def test_jitter_does_not_starve_a_copy(jitter_s, min_share):
     generator = random.Random(1)
@@ -91,6 +97,14 @@ def test_background_copy_yields_to_training(wire_s, training_start_s):
         link.run_until(30.0)
         step_times_s.append(link.measure_step_time())
     assert step_times_s[1] < 1.2 * step_times_s[0]
+
+
+def test_background_copy_keeps_a_minimum_share_of_a_link_that_training_saturates():
+    link = Link(GIGABIT_BYTES_PER_S, lambda _: 0.01)
+    link.add_training(0.0, 0.9, 0.1)
+    copy = link.add_copy(Copy(start_s=1.0))
+    link.run_until(30.0)
+    assert 0.7 * MIN_SHARE < link.measure_copy(copy, 2.0)[0] < 2 * MIN_SHARE
 
 
 def test_critical_copy_gets_most_of_a_link_that_training_saturates():
