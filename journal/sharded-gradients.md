@@ -52,3 +52,10 @@ Three first attempts were wrong:
   looks like a read, so uneven shards would have halted the job. Sharded jobs now also intercept assignments.
 - Every sum had all attributes' arrays, and so a wrapped optimizer's whole state. Unchanged arrays are now references to the parent's.
 - Splitting a `ModuleModel` filled its global caches before the trial, which then missed them. They are emptied in between.
+
+## The evening reclaim with 32-bit gradients
+
+`evening_reclaim` with `data_parallel_size = 2` and int8 products, on CESNET's data and 240 servers, does not keep its 2 s period (one run at `7027b6c3`, on 32
+cores that other work shared). A step took 16 s, and 36 were committed, so the outcome was `incomplete`. The log replayed, with no violation.
+A holder's network traffic was 12.2 MB a step. At the scenario's scale, most links have 10 Mbit/s, on which that takes 9.8 s: the 32-bit gradients
+need five times the period, whatever the CPUs do. Such a job needs `gradient_bits`.
