@@ -59,3 +59,6 @@ Three first attempts were wrong:
 cores that other work shared). A step took 16 s, and 36 were committed, so the outcome was `incomplete`. The log replayed, with no violation.
 A holder's network traffic was 12.2 MB a step. At the scenario's scale, most links have 10 Mbit/s, on which that takes 9.8 s: the 32-bit gradients
 need five times the period, whatever the CPUs do. Such a job needs `gradient_bits`.
+
+With `gradient_bits = 2` as well (one run at `fb7c3a5f`, on 32 otherwise idle cores), it completes all 190 steps and replays, with no violation.
+A step takes 1.83 s and 0.67 MB a holder, the longest stall is 0.54 s, and all 46 migrations end.
