@@ -322,7 +322,7 @@ class FaultRun(ScenarioRunner):
         """Block the workers' model code in `phase`. Yield the files that they write on arrival."""
         gates = [self._gate_directory / f"{self.cluster.get_pid(name)}.{phase}" for name in names]
         arrivals = [gate.with_name(f"{gate.name}.reached") for gate in gates]
-        with self.record_fault(names, "slow"):
+        with self.record_fault(names, "impaired"):
             for gate, arrival in zip(gates, arrivals, strict=True):
                 arrival.unlink(missing_ok=True)
                 gate.touch()
@@ -346,7 +346,7 @@ class FaultRun(ScenarioRunner):
     @contextlib.contextmanager
     def block_traffic(self, names, others):
         """Silently drop the packets between the two groups. All other routes work."""
-        with self.record_fault(names, "slow"), contextlib.ExitStack() as stack:
+        with self.record_fault(names, "impaired"), contextlib.ExitStack() as stack:
             stack.callback(self.network.block_routes(names, others))
             stack.callback(self.network.block_routes(others, names))
             yield

@@ -40,7 +40,7 @@ def test_batch_that_raises_halts_until_skip_step(tmp_path):
     """Then F10: one NaN batch, and later only NaN batches."""
 
     def run_body(run):
-        with run.record_fault(run.get_holders(0), "slow"):
+        with run.record_fault(run.get_holders(0), "impaired"):
             run.next_batches.append(create_constant_batch(2 * model.MAX_FEATURE))
             halt = run.wait_for_status(lambda status: status.halt, "the halt").halt
             assert (halt.reason, halt.stages) == (HaltReason.MODEL_ERROR, (0,))

@@ -250,7 +250,7 @@ def test_clone_of_a_running_holder_is_not_a_second_copy(tmp_path):
         config = load_config(cluster.get_config_path(original), WorkerConfig)
         cluster.configure_worker(host, name=original, tls=config.tls)
         disks.copy_disk(cluster.get_data_directory(original), cluster.get_data_directory(host))
-        with run.record_fault([original], "slow"):
+        with run.record_fault([original], "impaired"):
             cluster.start_node(host)
             run.wait_until(lambda: run.read_events(host, "role_changed"), "the clone to get the stage")
             run.wait_for_commits()

@@ -64,6 +64,8 @@ class Network:
         self.observers: dict[type[Message], Callable[[Node, str, Message], None]] = {}
         """Called for each sent message of a type, before any fault applies."""
         self.traced_types: tuple[str, ...] = ()
+        self.payload_scale = 1.0
+        """A byte of a message's `payload` occupies the links as this many."""
         self.undialable_names: set[str] = set()
         """These nodes receive messages only on connections that they have opened, as behind NAT."""
         self._connection_times: dict[tuple[object, object, bool], float] = {}
@@ -147,6 +149,8 @@ class Network:
     def _transmit(self, sender: "Node", receiver: "Node", message: Message, delay_s: float) -> None:
         frame = self._encode(message)
         size = len(frame) + FRAME_OVERHEAD_BYTES
+        if self.payload_scale > 1:
+            size += round(len(getattr(message, "payload", b"")) * (self.payload_scale - 1))
         is_bulk = isinstance(message, BulkMessage)
         now = self._scheduler.now
         sent_s = sender.egress.enqueue(now, size, is_bulk)

@@ -149,6 +149,11 @@ def delay_commits(history, first_step, delay_s):
     history.end_s += delay_s
 
 
+def throttle_and_delay(history):
+    history.faults.append(Fault(node="server-0", kind="slow", start_s=0.0, end_s=history.end_s))
+    delay_commits(history, 14, 5.1)
+
+
 def change_record(evidence, step, **fields):
     evidence.records[step - 1] = replace(evidence.records[step - 1], **fields)
 
@@ -239,6 +244,7 @@ MUTATIONS = {
     "mixed export": ("P3", "export differs", lambda h, e: e.is_snapshot_equal.update(export=False)),
     "uncommitted export": ("P3", "not committed", lambda h, e: setattr(h.exports[0], "step", 21)),
     "planned stall": ("P4", "step 14 stalled for 5.1", lambda h, e: delay_commits(h, 14, 5.1)),
+    "stall behind a throttled server": ("P4", "step 14 stalled for 5.1", lambda h, e: throttle_and_delay(h)),
     "slow recovery": ("P4", "step 14 was committed 30.5", lambda h, e: crash_and_delay(h, 30)),
     "slow resume": ("P4", "committed 31.0", lambda h, e: halt_and_resume(h, resume_delay_s=31)),
     "no commit": ("P4", "step 20 stalled", lambda h, e: (h.commits.pop(), setattr(h, "end_s", 40.0))),

@@ -195,12 +195,16 @@ def _check_exports(history: History, evidence: Evidence) -> Iterator[str]:
 
 
 def _check_stalls(timeline: Timeline) -> Iterator[str]:
-    """The longer limit applies from a fault until `RECOVERY_LIMIT_S` after it. A restart is planned."""
+    """The longer limit applies from a fault until `RECOVERY_LIMIT_S` after it.
+
+    A restart is planned, and a slow server or link is no fault that P4 excuses.
+    """
     fault_windows = {
         Interval(
             fault.start_s, (fault.start_s if fault.kind == "crash" else fault.get_end_s()) + RECOVERY_LIMIT_S
         )
         for fault in timeline.history.faults
+        if fault.kind != "slow"
     }
     impossible = timeline.no_copy_intervals + timeline.find_quorum_losses()
     fault_windows |= {Interval(item.start_s, item.end_s + RECOVERY_LIMIT_S) for item in impossible}

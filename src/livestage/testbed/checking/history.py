@@ -50,7 +50,8 @@ class Fault(Struct, kw_only=True):
     """An unplanned event on one node. A drain that ends with a release is not a fault."""
 
     node: str
-    kind: Literal["crash", "unreachable", "slow"]
+    kind: Literal["crash", "unreachable", "impaired", "slow"]
+    """An impaired node runs, but lacks a link or a resource. A slow one only has less CPU or bandwidth."""
     start_s: float
     end_s: float | None = None
     """For a crash, the restart."""

@@ -61,7 +61,7 @@ class Timeline:
         self._sample_times = [sample.time_s for sample in history.samples]
         self._faults: dict[str, list[Fault]] = defaultdict(list)
         for fault in history.faults:
-            if fault.kind != "slow":
+            if fault.kind in ("crash", "unreachable"):
                 self._faults[fault.node].append(fault)
         self.steps = self._compute_step_timings()
         warmup = [timing.service_s for timing in self.steps[: history.warmup_step_count]]

@@ -1,0 +1,104 @@
+"""The reference job in the simulator, with the median server's measured call times and full-size traffic."""
+
+import contextlib
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import pytest
+
+from livestage.protocol import schedule
+from livestage.protocol.digests import Buffer
+from livestage.protocol.records import Reduction
+from tests.simulation import cluster, executor
+from tests.simulation.executor import ModelShape
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import Simulation, create_simulation
+from tests.simulation.supervision import SimulatedExecutor
+
+TOKENS_PER_ROW = 16
+_STATE_BYTES, _GRADIENT_BYTES, _TOKEN_BYTES = 1.5e9, 23e6, 2624
+_CHUNK_COUNT = 73
+_FORWARD_S, _BACKWARD_S, _PIECES_S, _SUMS_S, _LOAD_S, _UPDATE_S = 0.0027, 0.0033, 0.087, 0.043, 0.156, 0.084
+_TOKEN_S = 0.000197
+"""What a token adds to its forward pass, to its backward pass and to its shard's pieces."""
+
+
+class _TimedExecutor(SimulatedExecutor):
+    def forward(self, index: int, activation: Buffer) -> Buffer:
+        output = super().forward(index, activation)
+        self._add_time(_FORWARD_S + _TOKEN_S * self._count_microbatch_tokens())
+        return output
+
+    def backward(self, index: int, gradient: Buffer) -> Buffer:
+        output = super().backward(index, gradient)
+        self._add_time(_BACKWARD_S + _TOKEN_S * self._count_microbatch_tokens())
+        return output
+
+    def compute_piece(self, slice_index: int) -> Buffer:
+        piece = super().compute_piece(slice_index)
+        token_count = len(self._backward_digests) * self._count_microbatch_tokens()
+        self._add_time((_PIECES_S + _TOKEN_S * token_count) / self._spec.slice_count)
+        return piece
+
+    def sum_pieces(self, slice_index: int, pieces: Sequence[Buffer]) -> Buffer:
+        payload = super().sum_pieces(slice_index, pieces)
+        self._add_time(_SUMS_S * len(pieces) / self._spec.slice_count)
+        return payload
+
+    def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
+        reduction = super().load_sum(slice_index, payload)
+        self._add_time(_LOAD_S / self._spec.slice_count)
+        return reduction
+
+    def apply(self, total: Reduction) -> bytes:
+        digest = super().apply(total)
+        self._add_time(_UPDATE_S)
+        return digest
+
+    def _count_microbatch_tokens(self) -> float:
+        return TOKENS_PER_ROW * self._spec.row_count / self._spec.microbatch_count
+
+
+@dataclass(frozen=True)
+class ReferenceFleet:
+    stage_count: int = 24
+    holder_count: int = 10
+    token_count: int = 2560
+    microbatch_count: int = 80
+    period_s: float = 0.05
+    """The default keeps a backlog."""
+    link_mbps: float = 1000.0
+    round_trip_s: float = 0.01
+
+
+@contextlib.contextmanager
+def create_reference_simulation(seed: int, fleet: ReferenceFleet, **changes: Any) -> Iterator[Simulation]:
+    """`changes` replace fields of `Settings`. Payloads are small, and count at full size on the links."""
+    shape = ModelShape(fleet.stage_count, _CHUNK_COUNT, False, 0, 0.0, 0)
+    scale = _STATE_BYTES / shape.state_bytes
+    activation_bytes = round(_TOKEN_BYTES * fleet.token_count / fleet.microbatch_count / scale)
+    settings = Settings(
+        shape=replace(shape, activation_bytes=max(32, activation_bytes)),
+        server_count=fleet.stage_count * fleet.holder_count,
+        holders_per_stage=fleet.holder_count,
+        data_parallel_size=4,
+        microbatch_count=fleet.microbatch_count,
+        row_counts=(fleet.token_count // TOKENS_PER_ROW,),
+        zone_count=30,
+        step_period_s=fleet.period_s,
+        max_pending_batches=8,
+        link_bytes_per_s=(fleet.link_mbps * 1e6 / 8,),
+        checkpoint_interval_steps=1000,
+        retained_record_bytes=shape.state_bytes,
+    )
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(cluster, "SimulatedExecutor", _TimedExecutor)
+        patch.setattr(schedule, "_SLICE_BYTES", math.ceil(schedule._SLICE_BYTES / scale * 16))
+        patch.setattr(executor, "GRADIENT_PART_BYTES", round(_GRADIENT_BYTES / 32 / scale))
+        with create_simulation(seed, replace(settings, **changes)) as simulation:
+            simulation.cluster.network.payload_scale = scale
+            for node in simulation.cluster.network.nodes.values():
+                node.latency_s = fleet.round_trip_s / 4
+            yield simulation
