@@ -14,6 +14,7 @@ from livestage.protocol.records import Reduction, Revision, Rollback, StageCommi
 from livestage.protocol.revisions import Proposal, ProposalResult
 from livestage.protocol.revocations import RevocationList
 from livestage.protocol.shards import ShardResult, StepAssignment, SumResult
+from livestage.protocol.speeds import HolderSpeed
 from livestage.protocol.state import StateDescriptor
 from livestage.protocol.witness import Position, Witness
 
@@ -150,6 +151,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     coordinator_set_version: int = 0
     step_compute_s: float = 0.0
     """The executor's time in the step of `durable_version`."""
+    speed: HolderSpeed | None = None
     transfer_s: dict[str, float] = {}
     """By source, the mean of a recent step's arrival time less `send_time`. It includes the clock offset."""
     has_reached_neighbors: bool = True
@@ -432,6 +434,15 @@ class GradientRequest(Message, frozen=True):
     parts: tuple[GradientPart, ...]
     is_restart: bool
     """Send all of `parts`, whatever was sent before."""
+    raced_parts: tuple[GradientPart, ...] = ()
+    """Expected from another member. The recipient offers the pieces, and the sums, once it has them all."""
+
+
+class GradientOffer(Message, frozen=True):
+    stage: int
+    generation: int
+    step: int
+    parts: tuple[GradientPart, ...]
 
 
 class GradientPayload(Message, frozen=True):
@@ -440,6 +451,8 @@ class GradientPayload(Message, frozen=True):
     step: int
     part: GradientPart
     payload: memoryview
+    send_time: float = 0.0
+    """On the sender's monotonic clock."""
 
 
 class GradientPoll(Message, frozen=True):
@@ -448,12 +461,16 @@ class GradientPoll(Message, frozen=True):
     step: int
     request_count: int
     """Returned in the answer, which then shows whether it precedes the sender's newest requests."""
+    send_time: float = 0.0
+    """Returned in the answer."""
 
 
 class GradientInventory(Message, frozen=True):
     """The answer to a poll: the parts that a request would get at once."""
 
+    step: int
     request_count: int
+    request_time: float
     parts: tuple[GradientPart, ...]
 
 

@@ -11,6 +11,7 @@ from livestage.protocol.records import Revision, StepSpec
 from livestage.protocol.revisions import apply_revision
 from livestage.worker.actions import Outbox
 from livestage.worker.report import Report
+from livestage.worker.speed_meter import SpeedMeter
 
 
 class NeighborLink(Protocol):
@@ -32,6 +33,7 @@ class StageContext:
     coordinator_names: Sequence[str]
     neighbor_links: list[NeighborLink] = field(default_factory=list)
     """The session adds one for each adjacent stage, and readiness probes poll them."""
+    speed_meter: SpeedMeter = field(default_factory=SpeedMeter)
     _jobs: dict[Revision | None, JobConfig] = field(default_factory=dict)
 
     def get_job(self, revision: Revision | None) -> JobConfig:

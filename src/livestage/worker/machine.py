@@ -391,6 +391,7 @@ class WorkerMachine:
             hung_step=session.stepper.watchdog.hung_step if session else 0,
             link_mbps=session.get_link_mbps() if session else None,
             step_compute_s=session.stepper.last_compute_s if session else 0.0,
+            speed=session.estimate_speed() if session else None,
             transfer_s=session.get_transfer_s() if session else {},
             rollback=session.create_rollback_report() if session else None,
             counters=report.counters,

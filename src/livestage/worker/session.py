@@ -11,6 +11,7 @@ from livestage.protocol.job import MAX_SHARD_COUNT
 from livestage.protocol.messages import MAIN_STREAM, NO_VERSION, CopyProgress, Direction, Message, View, Vote
 from livestage.protocol.records import StageCommit
 from livestage.protocol.releases import list_releases
+from livestage.protocol.speeds import HolderSpeed
 from livestage.protocol.state import StateImage
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.worker_disk import StageFiles, get_checkpoint_path
@@ -87,7 +88,7 @@ class StageSession:
             case messages.Subscribe() | messages.Unsubscribe() | messages.AnnounceRequest():
                 if (publication := self._find_publication(message.stream, message.direction)) is not None:
                     publication.handle_message(sender, message, self.stepper.outputs)
-            case messages.GradientPayload() | messages.GradientInventory():
+            case messages.GradientPayload() | messages.GradientInventory() | messages.GradientOffer():
                 self._inputs.handle_gradient_message(sender, message, self.view, self.stepper)
                 self._update_after_progress()
             case messages.GradientRequest() | messages.GradientPoll():
@@ -205,6 +206,9 @@ class StageSession:
 
     def create_rollback_report(self) -> messages.RollbackReport | None:
         return self._rollback.create_report(self._keeper.has_reserved_disk_space())
+
+    def estimate_speed(self) -> HolderSpeed | None:
+        return self._context.speed_meter.estimate_speed()
 
     def get_transfer_s(self) -> dict[str, float]:
         return self._inputs.streams.meter.transfer_s

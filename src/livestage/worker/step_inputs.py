@@ -19,6 +19,7 @@ from livestage.protocol.messages import (
     BatchResponse,
     Direction,
     GradientInventory,
+    GradientOffer,
     GradientPayload,
     ReadResponse,
     View,
@@ -88,15 +89,21 @@ class StepInputs:
         )
 
     def handle_gradient_message(
-        self, sender: str, message: GradientPayload | GradientInventory, view: View, stepper: Stepper
+        self,
+        sender: str,
+        message: GradientPayload | GradientInventory | GradientOffer,
+        view: View,
+        stepper: Stepper,
     ) -> None:
         if isinstance(message, GradientInventory):
             self._gradients.handle_inventory(sender, message, view)
+        elif isinstance(message, GradientOffer):
+            self._gradients.handle_offer(sender, message)
         elif (
             (run := stepper.active_run) is not None
             and (message.stage, message.step) == (self._context.stage, run.step)
             and message.generation in (run.generation, VERIFIED_GENERATION)
-            and self._gradients.accept_part(sender, message.step, message.part)
+            and self._gradients.accept_part(sender, message)
         ):
             stepper.add_gradient_part(message.part, message.payload)
 
@@ -120,6 +127,7 @@ class StepInputs:
             self.relay.request_inputs(view, run)
         if run is not None and run.shards is not None:
             self._gradients.handle_tick(all(map(run.outputs.is_complete, run.shards.work.shards[:1])))
+        self._context.report.has_silent_gradient_source = self._gradients.has_silent_source
         if outbox.get_running_task(Lane.COMPUTE) is not None:
             self._busy_time = outbox.now
 

@@ -3,7 +3,7 @@
 A step's assignment follows the stage's holders until the step can have started. Then it is only repaired.
 """
 
-import statistics
+import functools
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -11,15 +11,17 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
 from livestage.coordinator.leader.health import Health, has_reported_fault
+from livestage.coordinator.leader.speeds import Speeds
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement import shard_layout
+from livestage.coordinator.placement.slots import find_slow_holders, rank_slots
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import NO_VERSION, Role, Vote
 from livestage.protocol.quorum import QUORUM_SIZE, Hosts, get_servers
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.shards import StageAssignment, StepAssignment
-from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS, compute_backoff
+from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 
 
 @dataclass(slots=True)
@@ -46,6 +48,7 @@ class Assignments:
     ) -> None:
         self.partly_reached_stages: set[int] = set()
         """Each of their holders serves every shard, since an adjacent stage reaches only some of them."""
+        self.speeds = Speeds(fleet)
         self._context = context
         self._state = state
         self._fleet = fleet
@@ -54,7 +57,8 @@ class Assignments:
         self._health = health
         self._layouts: dict[int, list[StageAssignment]] = {}
         """By stage, the assignments of the even and the odd steps that have not started."""
-        self._layout_holders: dict[int, tuple[list[str], list[str], Hosts]] = {}
+        self._layout_holders: dict[int, tuple[dict[str, int], list[str], Hosts]] = {}
+        """What each layout was made for, since the last commit."""
         self._steps: dict[int, list[_StageWork]] = {}
         self._departure_times: dict[str, float] = {}
         """When placement last asked for each departing holder."""
@@ -96,16 +100,18 @@ class Assignments:
 
     def handle_commit(self, record: CommitRecord) -> None:
         now, self._overdue_count = self._context.get_time(), 0
+        self.speeds.handle_commit(record.spec, now)
+        self._layout_holders = {}
         self._avoided_holders = {name: time for name, time in self._avoided_holders.items() if time > now}
         for index, work in enumerate(self._steps.pop(record.step, ())):
+            stage = self._fleet.stages[index]
             if work.current != work.planned:
                 names = {name for names in work.planned.reducers for name in names} - {*record.voters[index]}
-                stage = self._fleet.stages[index]
                 for worker in stage.holders:
                     if worker.is_responsive and worker.member.name in names:
                         self._avoided_holders[worker.member.name] = now + TIMEOUTS.absence_s
-                # The step that this commit makes runnable can start before the next `update_stages`.
-                self._update_layout(index, self._list_usable_holders(stage))
+            # The step that this commit makes runnable can start before the next `update_stages`.
+            self._update_layout(index, self._list_usable_holders(stage))
 
     def handle_vote(self, name: str, vote: Vote) -> None:
         is_candidate = name in self._avoided_holders and vote.shards
@@ -142,7 +148,7 @@ class Assignments:
         self._update_overdue_count()
         next_step, changed_stages = self._state.head + 1, set()
         # A holder starts a step only after it has applied the previous one, for which it then votes.
-        last_started_step = next_step + self._committer.has_votes()
+        last_started_step = next_step + self._committer.has_votes() + self._context.job.update_delay
         for index, stage in enumerate(self._fleet.stages):
             holders = self._list_usable_holders(stage)
             self._update_layout(index, holders)
@@ -167,29 +173,41 @@ class Assignments:
     def _update_layout(self, index: int, holders: list[WorkerState]) -> None:
         job, head = self._context.job, self._state.head
         staying = _prefer_holders(holders, [w for w in holders if w.member.name not in self._departure_times])
-        # Beyond this, a holder delays a step more than a second shard on another holder does.
-        usual_s = statistics.median_low([w.usual_busy_s for w in staying if w.usual_busy_s] or [0.0])
-        max_busy_s = OVERDUE_STEP_FACTOR * usual_s + TIMEOUTS.lag_s
         timely = [
             worker
             for worker in staying
             if not NO_VERSION < worker.version < head - 1
             and not worker.has_lost_state
-            and worker.usual_busy_s <= max_busy_s
             and worker.member.name not in self._avoided_holders
         ]
         indexes = {w.member.name: w.member.replica_index for w in _prefer_holders(staying, timely)}
-        slots = shard_layout.fill_slots(indexes, job.leading_holder_count, job.data_parallel_size)
         trailing = [worker.member.name for worker in staying if worker.member.name not in indexes]
         hosts = self._fleet.stages[index].get_hosts()
-        if (slots, trailing, hosts) != self._layout_holders.get(index):
-            self._layout_holders[index] = (slots, trailing, hosts)
-            self._layouts[index] = [
-                shard_layout.create_assignment(
-                    slots, trailing, job.data_parallel_size, job.computations_per_shard, step, hosts
-                )
-                for step in range(2)
-            ]
+        if (indexes, trailing, hosts) == self._layout_holders.get(index):
+            return
+        self._layout_holders[index] = (indexes, trailing, hosts)
+        slots, slow = self._choose_slots(indexes, job.data_parallel_size, holders, hosts)
+        self._layouts[index] = [
+            shard_layout.create_assignment(
+                slots, trailing + slow, job.data_parallel_size, job.computations_per_shard, step, hosts
+            )
+            for step in range(2)
+        ]
+
+    def _choose_slots(
+        self, indexes: dict[str, int], shard_count: int, holders: list[WorkerState], hosts: Hosts
+    ) -> tuple[list[str], list[str]]:
+        """Return the holders of `indexes` in slot order, and those that are too slow for any slot."""
+        leading_count = self._context.job.computations_per_shard * shard_count
+        estimate_times_s = functools.cache(functools.partial(self.speeds.estimate_step_times, holders))
+        slots = shard_layout.fill_slots(indexes, leading_count, shard_count)
+        slots = rank_slots(slots, estimate_times_s(1), (leading_count, shard_count))
+        slow = find_slow_holders(slots[:leading_count], leading_count, estimate_times_s)
+        fast = [name for name in slots[:leading_count] if name not in slow]
+        if not slow or len(get_servers(fast, hosts)) < QUORUM_SIZE:
+            return slots, []
+        fast_indexes = {name: index for index, name in enumerate(slots) if name in fast}
+        return shard_layout.fill_slots(fast_indexes, leading_count, shard_count), slow + slots[leading_count:]
 
     def _repair_work(
         self, work: _StageWork, index: int, holders: list[WorkerState], is_next_step: bool

@@ -77,9 +77,12 @@ def record_link_rate(roster: Roster, learner: Server, heartbeat: Heartbeat, mani
 
 def observe_shards(roster: Roster, stage: int, holders: list[WorkerState], assignments: Assignments) -> None:
     needed_holders = assignments.find_needed_holders(stage)
+    times_s = assignments.speeds.estimate_step_times(holders)
     for worker in holders:
         name = worker.member.name
         server = roster.servers[name]
+        server.usual_busy_s = times_s.get(name, 0.0)
+        server.lasting_slowdown = assignments.speeds.get_lasting_slowdown(worker)
         server.has_shard, server.is_departing = name in needed_holders, assignments.is_departing(name)
         server.is_late |= assignments.is_avoided(name)
 

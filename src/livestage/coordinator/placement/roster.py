@@ -51,6 +51,8 @@ class Server:
     is_late: bool = False
     usual_busy_s: float = 0.0
     """A holder's time for one shard and the update, or 0 before it is known."""
+    lasting_slowdown: float | None = None
+    """Its time over the last minutes, relative to its stage's fastest holders. Only with shards."""
     has_shard: bool = False
     """The holder has a shard in a step that views list."""
     is_departing: bool = False

@@ -1,67 +1,94 @@
-"""Stores each holder's slot (see `shard_layout.py`) as its replica index, with the slowest holders last.
+"""Gives a stage's fastest holders its first slots (see `shard_layout.py`). See journal/slow-servers.md.
 
-A new leader derives the same assignment from the stored indexes.
+Each step's assignment applies the rule to the stored replica indexes. The result is stored from time to time,
+so that a new leader derives the same assignment.
 """
 
 import statistics
+from collections.abc import Callable, Mapping, Sequence
 
-from livestage.coordinator.placement.promotion import LINK_CLASS_RATIO
-from livestage.coordinator.placement.roster import Roster, Server
+from livestage.coordinator.placement.roster import Roster
 from livestage.coordinator.placement.shard_layout import fill_slots
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.timeouts import TIMEOUTS
 
 MIN_SPEED_RATIO = 1.15
 MIN_GAIN_S = 0.01
-"""Two holders exchange their slots only if their times for a shard differ by both of these."""
+
+
+def is_faster(time_s: float, other_s: float, min_gain_s: float = MIN_GAIN_S) -> bool:
+    """Return whether the difference exceeds the noise of the estimates."""
+    return max(time_s * MIN_SPEED_RATIO, time_s + min_gain_s) < other_s
+
+
+def rank_slots(slots: Sequence[str], times_s: Mapping[str, float], fast_counts: Sequence[int]) -> list[str]:
+    """Exchange holders until the first `count` slots have the fastest, for each of `fast_counts` in turn.
+
+    A holder without a time keeps its slot.
+    """
+    names = list(slots)
+    for count in fast_counts:
+        indexes = sorted(
+            (i for i, name in enumerate(names) if name in times_s), key=lambda i: times_s[names[i]]
+        )
+        leading = (index for index in reversed(indexes) if index < count)
+        for old, new in zip(leading, (index for index in indexes if index >= count), strict=False):
+            if is_faster(times_s[names[new]], times_s[names[old]]):
+                names[old], names[new] = names[new], names[old]
+    return names
+
+
+def find_slow_holders(
+    names: Sequence[str], leading_count: int, estimate_times_s: Callable[[int], Mapping[str, float]]
+) -> list[str]:
+    """Return those of the leading holders `names` without which a step ends earlier.
+
+    The others then compute several shards. `estimate_times_s` has their times for a number of shards.
+    """
+    times_s = estimate_times_s(1)
+    if not times_s.keys() >= set(names):
+        return []
+    ranked = sorted(names, key=times_s.__getitem__)
+
+    def estimate_stage_s(holder_count: int) -> float:
+        shard_count, extra_count = divmod(leading_count, holder_count)
+        slowest_s = estimate_times_s(shard_count)[ranked[holder_count - 1]]
+        if not extra_count:
+            return slowest_s
+        loaded_times_s = estimate_times_s(shard_count + 1)
+        return max(slowest_s, statistics.fmean(loaded_times_s[name] for name in ranked[:holder_count]))
+
+    count = min(range(len(names), QUORUM_SIZE - 1, -1), key=estimate_stage_s, default=len(names))
+    is_gain = count < len(names) and is_faster(
+        estimate_stage_s(count), estimate_stage_s(len(names)), TIMEOUTS.tick_s
+    )
+    return ranked[count:] if is_gain else []
 
 
 def arrange_slots(roster: Roster, can_exchange: bool) -> None:
     """Close the gaps that other holders have left. With `can_exchange`, faster holders take leading slots."""
-    rates_mbps = [s.member.link_mbps for s in roster.servers.values() if can_exchange and s.member.link_mbps]
-    min_rate_mbps = statistics.median(rates_mbps or [0.0]) / LINK_CLASS_RATIO
-    shard_sizes = _estimate_shard_sizes(roster) if can_exchange else []
     for stage in roster.stages:
         holders = sorted(stage.holders, key=lambda s: (s.member.replica_index, s.member.name))
         indexes = {s.member.name: s.member.replica_index for s in holders if not s.is_departing}
-        slots = [
-            roster.servers[name] for name in fill_slots(indexes, roster.leading_count, roster.shard_count)
+        names = fill_slots(indexes, roster.leading_count, roster.shard_count)
+        if can_exchange:
+            times_s = {
+                s.member.name: s.usual_busy_s
+                for s in holders
+                if s.usual_busy_s
+                and (
+                    s.member.name in names[: roster.leading_count]
+                    or (s.is_staying and s.version >= roster.head - 1)
+                )
+            }
+            old_leading = names[: roster.leading_count]
+            names = rank_slots(names, times_s, (roster.leading_count, roster.shard_count))
+            roster.events += (
+                ("slow_holder_replaced", n) for n in old_leading if n not in names[: roster.leading_count]
+            )
+        slots = [roster.servers[name] for name in names] + [
+            server for server in holders if server.is_departing
         ]
-        for fast_count in (roster.leading_count, roster.shard_count) if can_exchange else ():
-            _exchange_slow_holders(slots, fast_count, roster, min_rate_mbps, shard_sizes)
-        for index, server in enumerate(slots + [server for server in holders if server.is_departing]):
+        for index, server in enumerate(slots):
             if server.member.replica_index != index:
                 roster.update_member(server, None, replica_index=index)
-
-
-def _estimate_shard_sizes(roster: Roster) -> list[float]:
-    """Return each shard's time relative to the others. The first shards can have more rows."""
-    ratios: list[list[float]] = [[] for _ in range(roster.shard_count)]
-    for stage in roster.stages:
-        if measured := [server for server in stage.holders if server.usual_busy_s]:
-            mean_s = statistics.fmean(server.usual_busy_s for server in measured)
-            for server in measured:
-                ratios[server.member.replica_index % roster.shard_count].append(server.usual_busy_s / mean_s)
-    return [statistics.fmean(values or [1.0]) for values in ratios]
-
-
-def _exchange_slow_holders(
-    slots: list[Server], fast_count: int, roster: Roster, min_rate_mbps: float, shard_sizes: list[float]
-) -> None:
-    """Move the fastest holders into the first `fast_count` slots."""
-
-    def get_cost(index: int) -> tuple[bool, float]:
-        server = slots[index]
-        busy_s = server.usual_busy_s / shard_sizes[server.member.replica_index % roster.shard_count]
-        return (server.member.link_mbps or min_rate_mbps) < min_rate_mbps, busy_s
-
-    indexes = range(len(slots))
-    candidates = [
-        index
-        for index in indexes[fast_count:]
-        if slots[index].is_staying and slots[index].usual_busy_s and slots[index].version >= roster.head - 1
-    ]
-    leading = sorted(indexes[:fast_count], key=get_cost, reverse=True)
-    for old, new in zip(leading, sorted(candidates, key=get_cost), strict=False):
-        has_slow_link, busy_s = get_cost(new)
-        if (has_slow_link, max(busy_s * MIN_SPEED_RATIO, busy_s + MIN_GAIN_S)) < get_cost(old):
-            roster.events.append(("slow_holder_replaced", slots[old].member.name))
-            slots[old], slots[new] = slots[new], slots[old]

@@ -1,0 +1,68 @@
+"""The holders' reported speeds, as of the last commit, so that assignments change only with the views."""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Iterable
+
+from livestage.coordinator.leader.fleet import Fleet, WorkerState
+from livestage.protocol.records import StepSpec
+from livestage.protocol.speeds import HolderSpeed
+from livestage.protocol.timeouts import TIMEOUTS
+
+_MIN_LASTING_SAMPLE_COUNT, _MAX_LASTING_SAMPLE_COUNT = 6, 30
+"""One every `TIMEOUTS.trend_s`."""
+
+
+def get_speed(worker: WorkerState) -> HolderSpeed | None:
+    return None if worker.report is None else worker.report.speed
+
+
+class Speeds:
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet = fleet
+        self._speeds: dict[str, HolderSpeed] = {}
+        self._microbatch_count = 0.0
+        self._slowdowns: dict[tuple[str, int], deque[float]] = {}
+        """By name and epoch."""
+        self._lasting_slowdowns: dict[tuple[str, int], float] = {}
+        self._sample_time = -math.inf
+
+    def estimate_step_times(self, holders: Iterable[WorkerState], shard_count: int = 1) -> dict[str, float]:
+        """Return the time of each measured holder for a step in which it computes `shard_count` shards."""
+        return {
+            name: self._speeds[name].estimate_step_s(self._microbatch_count, shard_count)
+            for worker in holders
+            if (name := worker.member.name) in self._speeds
+        }
+
+    def get_lasting_slowdown(self, worker: WorkerState) -> float | None:
+        """Return its median time of the last minutes, in times of its stage's second fastest holder."""
+        return self._lasting_slowdowns.get((worker.member.name, worker.member.epoch))
+
+    def handle_commit(self, spec: StepSpec, now: float) -> None:
+        if not spec.is_sharded:
+            return
+        holders = (worker for stage in self._fleet.stages for worker in stage.holders)
+        self._speeds = {worker.member.name: speed for worker in holders if (speed := get_speed(worker))}
+        self._microbatch_count = max(1.0, spec.microbatch_count / spec.shard_count)
+        if now - self._sample_time >= TIMEOUTS.trend_s:
+            self._sample_time = now
+            self._sample_slowdowns()
+
+    def _sample_slowdowns(self) -> None:
+        """Stages can differ in their work, so only the times within one stage are comparable."""
+        old_slowdowns, self._slowdowns = self._slowdowns, {}
+        for stage in self._fleet.stages:
+            times_s = self.estimate_step_times(stage.holders)
+            base_s = max(sorted(times_s.values())[:2], default=0.0)
+            for member in (worker.member for worker in stage.holders if worker.member.name in times_s):
+                key = (member.name, member.epoch)
+                samples = old_slowdowns.get(key) or deque(maxlen=_MAX_LASTING_SAMPLE_COUNT)
+                samples.append((times_s[member.name] + TIMEOUTS.tick_s) / (base_s + TIMEOUTS.tick_s))
+                self._slowdowns[key] = samples
+        self._lasting_slowdowns = {
+            key: statistics.median_low(samples)
+            for key, samples in self._slowdowns.items()
+            if len(samples) >= _MIN_LASTING_SAMPLE_COUNT
+        }
