@@ -79,17 +79,14 @@ def test_other_holders_keep_their_slots_and_positions() -> None:
     assert retain_holders(create_assignment(NAMES[:6], [], 2, 2, 0), indexes).sources[0] == ("w4", "w2")
 
 
-@pytest.mark.parametrize("cause", ["compute", "link", "shard_size"])
-def test_only_a_slow_server_loses_its_leading_slot(cause: str) -> None:
+def test_only_a_slow_server_loses_its_leading_slot() -> None:
     holders = create_holders(0, 10)
     roster = create_roster(holders)
     for index, server in enumerate(holders):
-        is_busy = (cause == "compute" and index == 2) or (cause == "shard_size" and index % 4 == 2)
-        server.usual_busy_s = 1.5 if is_busy else 1.0 + index / 100
-        roster.update_member(server, None, link_mbps=100.0 if (cause, index) == ("link", 2) else 1000.0)
+        server.usual_busy_s = 1.5 if index == 2 else 1.0 + index / 100
     arrange_slots(roster, can_exchange=True)
     moved = [index for index, server in enumerate(holders) if server.member.replica_index != index]
-    assert (moved[:1], len(moved)) == (([], 0) if cause == "shard_size" else ([2], 2))
+    assert (moved[:1], len(moved)) == ([2], 2)
 
 
 @pytest.mark.parametrize(

@@ -7,9 +7,9 @@ class HolderSpeed(Struct, frozen=True, array_like=True):
     """Moving averages with a half-life of one step. No result depends on them."""
 
     microbatch_s: float
-    """The forward and the backward pass of one microbatch."""
+    """The forward pass, the backward pass and the weight gradients of one microbatch."""
     piece_s: float
-    """All pieces of one shard."""
+    """Encoding the pieces of one shard, whatever its size."""
     update_s: float
     """Loading the sums, and the update."""
     link_s: float

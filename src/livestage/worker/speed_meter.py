@@ -38,6 +38,8 @@ class _CallMean:
 class SpeedMeter:
     def __init__(self) -> None:
         self._passes = {direction: _CallMean() for direction in Direction}
+        self._weight_gradients = _CallMean()
+        """For one microbatch. `_pieces` has the rest of the pieces' time, which no shard's size changes."""
         self._pieces, self._loads, self._updates, self._queue = (_CallMean() for _ in range(4))
         self._slice_count, self._microbatch_count = 0, 0
         self._round_trips_s: dict[str, deque[float]] = {}
@@ -50,11 +52,10 @@ class SpeedMeter:
         """Return `None` before the first pass. A holder that never ends its shard has the slowest passes."""
         if not self._microbatch_count:
             return None
-        forward_s, backward_s = (mean.duration_s for mean in self._passes.values())
         round_trip_s = statistics.median_low([*map(min, self._round_trips_s.values())] or [0.0])
         speed = HolderSpeed(
-            forward_s + (backward_s or forward_s),
-            self._pieces.duration_s * self._slice_count,
+            self._estimate_passes_s() + self._weight_gradients.duration_s,
+            self._pieces.duration_s,
             self._loads.duration_s * self._slice_count + self._updates.duration_s,
             _ROUND_TRIPS_PER_STEP * round_trip_s + self._queue.duration_s,
         )
@@ -75,8 +76,12 @@ class SpeedMeter:
                 self._microbatch_count = len(get_shard_microbatches(spec, shard))
                 self._slice_count = spec.slice_count
                 self._passes[direction].add_call(duration_s, self._microbatch_count)
-            case step_tasks.ComputePiece():
-                self._pieces.add_call(duration_s, spec.slice_count)
+            case step_tasks.ComputePiece(shard):
+                # The weight gradients have the arithmetic of one pass.
+                count, pieces_s = len(get_shard_microbatches(spec, shard)), duration_s * spec.slice_count
+                gradient_s = min(pieces_s / count, self._estimate_passes_s() / 2)
+                self._weight_gradients.add_call(gradient_s, spec.slice_count)
+                self._pieces.add_call(max(0.0, pieces_s - count * gradient_s), spec.slice_count)
             case step_tasks.LoadSum():
                 self._loads.add_call(duration_s, spec.slice_count)
             case step_tasks.ApplyUpdate():
@@ -99,6 +104,10 @@ class SpeedMeter:
         """The shorter of two round trips omits a connection's setup and a pause of either process."""
         if request_time == self._probe_time:
             self._round_trips_s.setdefault(sender, deque(maxlen=2)).append(now - request_time)
+
+    def _estimate_passes_s(self) -> float:
+        forward_s, backward_s = (mean.duration_s for mean in self._passes.values())
+        return forward_s + (backward_s or forward_s)
 
     def _record_queue_delay(self) -> None:
         """A queue that most senders meet is in this worker's link. Any link has one after a burst."""
