@@ -160,8 +160,8 @@ class Progress(Struct, frozen=True):
     """Each committed rollback's restored version, and its own step."""
     spike_count: int = 0
     last_spike_step: int | None = None
-    spike_baselines: tuple[SpikeBaseline, SpikeBaseline] = (SpikeBaseline(), SpikeBaseline())
-    """For the next two steps. The first lacks the head, since views listed that step before the commit."""
+    spike_baselines: tuple[SpikeBaseline, ...] = (SpikeBaseline(),)
+    """For the steps after the head. Only the last has the head's sample, since views listed the others."""
     last_skipped_steps: dict[int, int] = {}
     """By a committed rollback's step. Earlier releases stored none."""
 

@@ -255,7 +255,7 @@ class View(Message, frozen=True, kw_only=True):
     head_commit: StageCommit | None
     """`None` while `head` is 0, and for a worker without a stage."""
     pending: tuple[StepSpec, ...]
-    """The steps that may run: a prefix of `head + 1`, `head + 2`."""
+    """The steps that may run: at most `JobConfig.pipeline_depth` consecutive ones from `head + 1`."""
     retention_floor: int
     """Members keep their outputs of later steps, and a checkpoint from which to recompute them."""
     learner_floor: int

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livestage.coordinator import shard_votes, votes
 from livestage.coordinator.context import Context
-from livestage.coordinator.leader.controls import PIPELINE_DEPTH, create_step_spec, get_step_controls
+from livestage.coordinator.leader.controls import create_step_spec, get_step_controls
 from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.log.access import LogAccess
 from livestage.coordinator.schema import StoredState
@@ -147,7 +147,7 @@ class Committer:
             if record is not None and vote.generation >= record.generation:
                 return self._check_vote(name, stage, vote, record)
         elif (
-            vote.step <= min(state.last_step, state.head + PIPELINE_DEPTH)
+            vote.step <= min(state.last_step, state.head + self._context.job.pipeline_depth)
             and vote.generation == state.generation
         ):
             key, job = (vote.step, vote.generation), self._context.job
@@ -158,7 +158,7 @@ class Committer:
                 self._vote_sets[key].add_vote(stage, name, vote, self._context.get_time())
         return []
 
-    def handle_tick(self, step_time_s: float, is_copy_awaited: bool) -> list[VoteCheck]:
+    def handle_tick(self, step_latency_s: float, is_copy_awaited: bool) -> list[VoteCheck]:
         """Decide whether votes disagree in a way that further votes will not resolve."""
         state, now = self._state, self._context.get_time()
         if self.phase is VotePhase.RERUN_DUE or (state.head + 1, state.generation) not in self._vote_sets:
@@ -183,7 +183,7 @@ class Committer:
             for stage, stage_votes in zip(self._fleet.stages, counted, strict=True)
             for worker in stage.get_live_holders()
         )
-        has_waited = now - self._disagreement_time > max(TIMEOUTS.silence_s, step_time_s)
+        has_waited = now - self._disagreement_time > max(TIMEOUTS.silence_s, step_latency_s)
         backoff_s = compute_backoff(TIMEOUTS.tick_s, self.rerun_count, TIMEOUTS.demotion_s)
         if not (have_all_voted or has_waited) or now - self._rerun_time <= backoff_s:
             return []
@@ -268,7 +268,7 @@ class Committer:
 
     def check_invariants(self) -> None:
         for step, generation in self._vote_sets:
-            is_pending = 0 < step - self._state.head <= PIPELINE_DEPTH
+            is_pending = 0 < step - self._state.head <= self._context.job.pipeline_depth
             check_invariant(
                 is_pending and generation <= self._state.generation, "votes are for pending steps"
             )

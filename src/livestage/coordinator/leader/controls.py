@@ -1,6 +1,6 @@
 """Operator commands that change steps or settings.
 
-Views list at most `PIPELINE_DEPTH` steps after the head. A pause or a learning-rate change takes effect
+Views list at most `pipeline_depth` steps after the head. A pause or a learning-rate change takes effect
 at the first step that no view of any term can have listed, so it invalidates no work. Only a skip,
 and a learning-rate change during a halt or a pending rollback, change a listed step.
 They increment the generation.
@@ -16,11 +16,11 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ConflictError, ResultCallback
 from livestage.coordinator.leader.commands import CommandRequest, add_command_once, add_settings
 from livestage.coordinator.leader.fleet import Fleet
-from livestage.coordinator.leader.progress import add_rollback, count_discarded_steps
+from livestage.coordinator.leader.progress import add_rollback, count_discarded_steps, get_pending_value
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.protocol.job import JobManifest
+from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.messages import NO_VERSION
 from livestage.protocol.records import ControlKind, ControlRecord, StepSpec
 from livestage.protocol.revocations import (
@@ -32,7 +32,6 @@ from livestage.protocol.status import SKIPPABLE_HALT_REASONS, Halt, HaltReason
 from livestage.protocol.text import format_names
 from livestage.storage import log_format
 
-PIPELINE_DEPTH = 2
 MAX_PENDING_CONTROLS = 256
 MAX_REVOKED_COUNT = 2048
 _CONTROL_MESSAGES = {
@@ -65,7 +64,7 @@ def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> St
     is_skipped |= step <= state.settings.last_skipped_step
     rollback = state.get_pending_rollback()
     spec = plan_step(manifest, state.get_batch_record(step), get_learning_rate_scale(state, step), is_skipped)
-    baseline = state.progress.spike_baselines[step - state.head - 1]
+    baseline = get_pending_value(state.progress.spike_baselines, step - state.head - 1)
     plan = replace(
         spec.full_plan,
         revision=state.settings.revision,
@@ -82,12 +81,12 @@ def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> St
     return replace(spec, plan=plan)
 
 
-def get_last_runnable_step(state: StoredState) -> int:
-    return _get_last_runnable_step(state, state.settings.last_skipped_step)
+def get_last_runnable_step(state: StoredState, job: JobConfig) -> int:
+    return _get_last_runnable_step(state, job, state.settings.last_skipped_step)
 
 
-def _get_last_runnable_step(state: StoredState, last_skipped_step: int) -> int:
-    last_step = min(max(state.tail, last_skipped_step), state.head + PIPELINE_DEPTH)
+def _get_last_runnable_step(state: StoredState, job: JobConfig, last_skipped_step: int) -> int:
+    last_step = min(max(state.tail, last_skipped_step), state.head + job.pipeline_depth)
     if (pause_step := state.settings.pause_step) is None:
         return last_step
     # A rollback and its skipped steps train on nothing, so they also run during a pause.
@@ -214,10 +213,10 @@ class Controls:
         return control.step
 
     def _add_future_control(self, draft: Draft, kind: ControlKind, scale: float | None) -> int:
-        state, pause_step = self._state, self._state.settings.pause_step
+        state, job, pause_step = self._state, self._context.job, self._state.settings.pause_step
         # A pending rollback can be cancelled, so it does not postpone the control.
         last_skipped_step = 0 if state.get_pending_rollback() else state.settings.last_skipped_step
-        control = ControlRecord(kind, _get_last_runnable_step(state, last_skipped_step) + 1, scale)
+        control = ControlRecord(kind, _get_last_runnable_step(state, job, last_skipped_step) + 1, scale)
         if kind is not ControlKind.SCALE_LEARNING_RATE:
             is_pause = kind is ControlKind.PAUSE
             if is_pause == (pause_step is not None):
@@ -226,7 +225,7 @@ class Controls:
                 control = ControlRecord(kind, max(pause_step, self._state.head + 1))
             pause_step = control.step if is_pause else None
         self._add_control(draft, control, pause_step)
-        if kind is ControlKind.SCALE_LEARNING_RATE and control.step <= get_last_runnable_step(state):
+        if kind is ControlKind.SCALE_LEARNING_RATE and control.step <= get_last_runnable_step(state, job):
             self._add_generation(draft)
         return control.step
 
@@ -263,6 +262,11 @@ class Controls:
             ControlKind.SKIP_STEP,
         ):
             raise BackpressureError(f"{MAX_PENDING_CONTROLS} commands wait for their steps to commit")
-        add_settings(draft, self._state, controls=(*controls, control), pause_step=pause_step)
+        added = [control]
+        if control.kind is ControlKind.SCALE_LEARNING_RATE:
+            # An older scale for a later step would apply again once `control` is committed and dropped.
+            steps = {item.step for item in controls if item.kind is control.kind and item.step > control.step}
+            added += [replace(control, step=step) for step in sorted(steps)]
+        add_settings(draft, self._state, controls=(*controls, *added), pause_step=pause_step)
         message = _CONTROL_MESSAGES[control.kind].format(step=control.step, value=control.value)
         draft.on_applied.append(lambda: self._context.report_incident("control", message))

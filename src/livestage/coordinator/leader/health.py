@@ -94,9 +94,9 @@ class Health:
         return JobState.PAUSED if is_paused else JobState.RUNNING
 
     def get_stuck_timeout(self) -> float:
-        if self._clock.step_time_s is None or not self._clock.has_samples:
+        if (latency_s := self._clock.step_latency_s) is None or not self._clock.has_samples:
             return TIMEOUTS.trend_s
-        return max(TIMEOUTS.demotion_s + TIMEOUTS.silence_s, OVERDUE_STEP_FACTOR * self._clock.step_time_s)
+        return max(TIMEOUTS.demotion_s + TIMEOUTS.silence_s, OVERDUE_STEP_FACTOR * latency_s)
 
     def get_stuck_time(self) -> float | None:
         """Return for how long a runnable step has not committed, if that is longer than steps take."""

@@ -123,7 +123,7 @@ class Membership:
             unix_time=self._context.environment.get_unix_time(),
             shard_count=job.data_parallel_size,
             leading_count=job.leading_holder_count,
-            step_time_s=self._clock.step_time_s or 0.0,
+            step_time_s=self._clock.step_latency_s or 0.0,
             has_hosts_for_quorums=self._fleet.has_hosts_for_quorums,
         )
         roster.is_step_blocked = self._effectiveness.is_step_blocked()

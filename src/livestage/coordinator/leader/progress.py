@@ -1,10 +1,28 @@
-"""What a commit adds to the stored `Progress`."""
+"""What a commit adds to the stored `Progress`.
+
+A commit must not change a listed step. So a value that it chooses is for the step `pipeline_depth` later, and
+the store has one value for each step after the head. The last also applies to all further steps.
+"""
+
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from livestage.coordinator.schema import Progress
 from livestage.coordinator.spikes import REPORTED_SPIKE_FACTOR
+from livestage.protocol.job import JobConfig
 from livestage.protocol.records import CommitRecord
+
+T = TypeVar("T")
+
+
+def get_pending_value(values: tuple[T, ...], offset: int) -> T:
+    """Return the value of step `head + 1 + offset`."""
+    return values[min(offset, len(values) - 1)]
+
+
+def _shift_values(values: tuple[T, ...], new_value: T, job: JobConfig) -> tuple[T, ...]:
+    return (*(get_pending_value(values, offset) for offset in range(1, job.pipeline_depth)), new_value)
 
 
 def add_rollback(progress: Progress, version: int, step: int, last_skipped_step: int) -> Progress:
@@ -25,11 +43,9 @@ def count_discarded_steps(progress: Progress, step: int) -> int:
     return count
 
 
-def add_commit(
-    progress: Progress, record: CommitRecord, spike_factor: float | None, last_skipped_step: int
-) -> Progress:
-    baseline, next_baseline = progress.spike_baselines
-    progress = replace(progress, spike_baselines=(next_baseline, next_baseline))
+def add_commit(progress: Progress, record: CommitRecord, job: JobConfig, last_skipped_step: int) -> Progress:
+    baselines = progress.spike_baselines
+    progress = replace(progress, spike_baselines=_shift_values(baselines, baselines[-1], job))
     if (rollback := record.spec.rollback) is not None:
         progress = add_rollback(progress, rollback.version, record.step, last_skipped_step)
         return replace(progress, spike_baselines=Progress().spike_baselines)
@@ -38,9 +54,8 @@ def add_commit(
     if not record.reduction.is_finite:
         count = progress.non_finite_step_count + 1
         return replace(progress, non_finite_step_count=count, last_non_finite_step=record.step)
-    factor = spike_factor or REPORTED_SPIKE_FACTOR
-    if record.reduction.exceeds(baseline.get_limit(factor)):
+    factor = job.spike_factor or REPORTED_SPIKE_FACTOR
+    if record.reduction.exceeds(baselines[0].get_limit(factor)):
         progress = replace(progress, spike_count=progress.spike_count + 1, last_spike_step=record.step)
-    return replace(
-        progress, spike_baselines=(next_baseline, next_baseline.add_sample(record.reduction, factor))
-    )
+    baseline = baselines[-1].add_sample(record.reduction, factor)
+    return replace(progress, spike_baselines=_shift_values(baselines, baseline, job))

@@ -16,13 +16,22 @@ class StepClock:
         """The last step that views list."""
         self.step_time_s: float | None = None
         """The median time from a step becoming runnable, as the next step, to its commit."""
+        self.step_latency_s: float | None = None
+        """The median time from a step's start to its commit. With overlapped steps, it exceeds `step_time_s`.
+
+        Timeouts derive from it, since the first step after a fault overlaps no other.
+        """
         self.step_period_s = math.inf
         """The median time between two commits."""
+        self.last_listing_time = -math.inf
         self._head = head
         self._start_time = self._idle_end_time = now
         self._commit_times = [now]
         """Of consecutive steps that end at the head. The first can be the start of the term."""
-        self._samples: deque[tuple[float, float]] = deque(maxlen=_SAMPLE_COUNT)
+        self._early_start_time = now
+        """When the step after the head could start, if it overlaps its predecessor."""
+        self._listing_times: dict[int, float] = {}
+        self._samples: deque[tuple[float, float, float]] = deque(maxlen=_SAMPLE_COUNT)
         self._outage_step, self._outage_time = 0, now
 
     @property
@@ -45,7 +54,7 @@ class StepClock:
     def is_mid_step(self, now: float) -> bool:
         """Return whether a change of holders would now discard work. A stuck step has none to discard."""
         running_s = self.get_running_s(now)
-        limit_s = max(TIMEOUTS.trend_s, OVERDUE_STEP_FACTOR * (self.step_time_s or 0.0))
+        limit_s = max(TIMEOUTS.trend_s, OVERDUE_STEP_FACTOR * (self.step_latency_s or 0.0))
         return running_s is not None and TIMEOUTS.tick_s < running_s < limit_s
 
     def get_recent_head(self, now: float) -> int:
@@ -61,21 +70,26 @@ class StepClock:
         if self.runnable_step == self._head:
             self._start_time = self._idle_end_time = now
         self.runnable_step += 1
+        self._listing_times[self.runnable_step] = self.last_listing_time = now
 
     def limit_runnable_steps(self, last_step: int) -> None:
         self.runnable_step = min(self.runnable_step, last_step)
 
     def record_outage(self, now: float) -> None:
-        """Exclude the step after the head from `step_time_s`, from which timeouts are derived."""
+        """Exclude the step after the head from the medians, from which timeouts are derived."""
         self._outage_step, self._outage_time = self._head + 1, now
 
-    def record_commit(self, now: float) -> None:
+    def record_commit(self, now: float, is_overlapped: bool) -> None:
+        early_start_time = max(self._listing_times.pop(self._head + 1), self._early_start_time)
         if self._outage_step != self._head + 1:
-            self._samples.append((now - self._start_time, now - self.last_commit_time))
-            self.step_time_s, period_s = map(statistics.median, zip(*self._samples, strict=True))
+            latency_s = now - (early_start_time if is_overlapped else self._start_time)
+            self._samples.append((now - self._start_time, latency_s, now - self.last_commit_time))
+            medians_s = map(statistics.median, zip(*self._samples, strict=True))
+            self.step_time_s, self.step_latency_s, period_s = medians_s
             self.step_period_s = period_s or math.inf
         elif not self._samples:
-            self.step_time_s = now - self._outage_time
+            self.step_time_s = self.step_latency_s = now - self._outage_time
+        self._early_start_time = max(self.last_commit_time, self._outage_time)
         self._head, self._start_time = self._head + 1, now
         self._commit_times.append(now)
         del self._commit_times[: max(0, bisect.bisect_right(self._commit_times, now - TIMEOUTS.trend_s) - 1)]

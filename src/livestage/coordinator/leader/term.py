@@ -17,7 +17,7 @@ from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.commands import TicketIssuer
 from livestage.coordinator.leader.committer import Committer, VoteCheck, VotePhase
 from livestage.coordinator.leader.compute_upgrade import ComputeUpgrade
-from livestage.coordinator.leader.controls import PIPELINE_DEPTH, Controls, get_last_runnable_step
+from livestage.coordinator.leader.controls import Controls, get_last_runnable_step
 from livestage.coordinator.leader.coordinator_changes import CoordinatorChanges
 from livestage.coordinator.leader.effectiveness import Effectiveness
 from livestage.coordinator.leader.fleet import Fleet
@@ -185,12 +185,13 @@ class Leader:
             self._request_pass()
 
     def handle_tick(self) -> None:
-        step_time_s = self.clock.step_time_s or 0.0
         if self.fleet.update_liveness(self.clock.was_recently_idle(self.context.get_time())):
             self.membership.request_pass()
         self.sequencer.handle_tick()
         self._apply_vote_checks(
-            self.committer.handle_tick(step_time_s, self._effectiveness.is_copy_awaited())
+            self.committer.handle_tick(
+                self.clock.step_latency_s or 0.0, self._effectiveness.is_copy_awaited()
+            )
         )
         self.migrations.handle_tick()
         self.throttle.handle_tick(self.state.head)
@@ -218,7 +219,7 @@ class Leader:
     def check_invariants(self) -> None:
         head, runnable_step = self.state.head, self.clock.runnable_step
         check_invariant(
-            head <= runnable_step <= min(self.state.last_step, head + PIPELINE_DEPTH),
+            head <= runnable_step <= min(self.state.last_step, head + self.context.job.pipeline_depth),
             "views list stored steps",
         )
         for part in (self.fleet, self.committer, self.migrations):
@@ -304,7 +305,7 @@ class Leader:
 
     def _handle_new_plans(self) -> None:
         self.sequencer.update_reserved_step()
-        self.clock.limit_runnable_steps(get_last_runnable_step(self.state))
+        self.clock.limit_runnable_steps(get_last_runnable_step(self.state, self.context.job))
         self.committer.discard_votes()
         self.assignments.discard_steps()
         self._views.publish_members()
@@ -316,9 +317,7 @@ class Leader:
             return False
         if (record := self.committer.propose_commit()) is not None:
             progress = replace(state.progress, retention_floor=self._compute_retention_floor())
-            progress = add_commit(
-                progress, record, self.context.job.spike_factor, state.settings.last_skipped_step
-            )
+            progress = add_commit(progress, record, self.context.job, state.settings.last_skipped_step)
             draft.counters[schema.HEAD_KEY] = record.step
             draft.puts[get_step_key(schema.COMMIT_PREFIX, record.step)] = encode_value(record)
             self.sequencer.add_commit(draft, record)
@@ -374,13 +373,12 @@ class Leader:
 
     def _handle_commit(self, record: CommitRecord) -> None:
         self.sequencer.handle_commit(record)
-        self.clock.record_commit(self.context.get_time())
+        self.clock.record_commit(self.context.get_time(), self.context.job.update_delay > 0)
         self._replica.add_records([record])
         self._apply_vote_checks(self.committer.handle_commit(record))
         self.assignments.handle_commit(record)
         self._effectiveness.handle_commit()
-        if self.throttle.delay_s:
-            self.context.environment.call_later(self.throttle.delay_s, self._publish_steps)
+        self._schedule_listing()
         if any(worker.member.drain for stage in self.fleet.stages for worker in stage.holders):
             self._request_pass()
 
@@ -397,6 +395,11 @@ class Leader:
         self._retrainer.submit_batches()
         self._publish_steps()
 
+    def _schedule_listing(self) -> None:
+        """A throttle delay is shorter than a tick at first, so its end has a timer."""
+        if 0 < (wait_s := self.throttle.get_listing_wait(self.state.head)) < math.inf:
+            self.context.environment.call_later(wait_s, self._publish_steps)
+
     def _publish_steps(self) -> None:
         if self.phase is not TermPhase.STOPPED:
             self._add_runnable_steps()
@@ -412,14 +415,16 @@ class Leader:
         now = self.context.get_time()
         if self.phase is TermPhase.STARTING and self._can_start(now):
             self.phase = TermPhase.LEADING
-        last_step = get_last_runnable_step(self.state) if self.phase is TermPhase.LEADING else 0
-        last_step = self.compute_upgrade.limit_steps(last_step)
-        if delay_s := self.throttle.delay_s:
-            last_step = min(last_step, self.state.head + (now >= self.clock.last_commit_time + delay_s))
-        while (step := self.clock.runnable_step + 1) <= last_step and (
-            batch := self._get_batch(step)
-        ) is not None:
+        if self.phase is not TermPhase.LEADING:
+            return
+        last_step = self.compute_upgrade.limit_steps(get_last_runnable_step(self.state, self.context.job))
+        while (
+            (step := self.clock.runnable_step + 1) <= last_step
+            and self.throttle.get_listing_wait(self.state.head) <= 0
+            and (batch := self._get_batch(step)) is not None
+        ):
             self.clock.add_runnable_step(now)
+            self._schedule_listing()
             if len(batch) <= MAX_PUSHED_BATCH_BYTES:
                 for worker in dict.fromkeys(
                     self.fleet.stages[0].get_live_holders() + self.fleet.stages[-1].get_live_holders()

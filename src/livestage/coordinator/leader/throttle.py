@@ -3,6 +3,9 @@
 The learner's estimate gives the step period with which it arrives in time. The delay approaches the missing
 part of that period gradually, because slower steps also leave the copy more of the link. The delay that a
 deadline requires (`deadlines.py`) applies at once if the stage could be lost, or the deadline is near.
+
+A delay follows the previous commit. That would end the overlap of steps with `update_delay`, so those are
+listed at intervals of their usual period plus the delay.
 """
 
 import math
@@ -46,13 +49,15 @@ def compute_delay(estimate: CatchUpEstimate, step_time_s: float, time_left_s: fl
 class Throttle:
     def __init__(self, context: Context, fleet: Fleet, clock: StepClock, migrations: Migrations) -> None:
         self.delay_s = 0.0
-        """The time between a commit and the start of the next step."""
+        """The time that is added to the period of steps."""
         self.priority_stages: set[int] = set()
         """Those whose learners have priority over exports, because steps are delayed for a deadline."""
         self._context = context
         self._fleet = fleet
         self._clock = clock
         self._migrations = migrations
+        self._step_time_s: float | None = None
+        """Without the delay. The clock cannot measure that while overlapped steps are delayed."""
         self._gradual_delay_s = 0.0
         self._delay_end_time = -math.inf
         self._adjustment_time = -math.inf
@@ -66,8 +71,23 @@ class Throttle:
             return self.delay_s
         return max(self.delay_s, self._delay_end_time - self._clock.last_commit_time)
 
+    def get_listing_wait(self, head: int) -> float:
+        """Return the time until a further step may be listed, which is infinite if a commit must precede."""
+        clock, update_delay = self._clock, self._context.job.update_delay
+        if not self.delay_s:
+            return 0.0
+        if clock.runnable_step > head + update_delay:
+            return math.inf
+        if update_delay:
+            start_time = clock.last_listing_time + (self._step_time_s or 0.0)
+        else:
+            start_time = clock.last_commit_time
+        return start_time + self.delay_s - self._context.get_time()
+
     def handle_tick(self, head: int) -> None:
         now, stages = self._context.get_time(), self._fleet.stages
+        if not (self.delay_s and self._context.job.update_delay and self._step_time_s):
+            self._step_time_s = self._clock.step_time_s
         if now < self._clock.last_commit_time + self.delay_s:
             self._delay_end_time = now
         if now - self._adjustment_time >= TIMEOUTS.silence_s:
@@ -96,7 +116,7 @@ class Throttle:
         needed_s = max(map(self._find_gradual_delay, self._fleet.stages))
         self._starved_stages = set(filter(self._is_starved, range(len(self._fleet.stages))))
         if self._starved_stages:
-            needed_s = max(needed_s, min(MAX_DELAY_S, self._clock.step_time_s or 0.0))
+            needed_s = max(needed_s, min(MAX_DELAY_S, self._step_time_s or 0.0))
         if replaced and self._context.job.data_parallel_size == 1:  # With shards, a leaver needs no gap.
             needed_s = max(needed_s, old_delay_s, SOFT_MAX_DELAY_S * bool(replaced & self._replaced_stages))
         if self._is_within_feed_gap(needed_s):
@@ -110,10 +130,10 @@ class Throttle:
             return 0.0
         if not any(_has_replaced_leaver(self._fleet.stages[index]) for index in self._replaced_stages):
             return 0.0
-        return max(0.0, min(MAX_PLANNED_DELAY_S, (self._clock.step_time_s or 0.0) - MAX_PLANNED_DELAY_S))
+        return max(0.0, min(MAX_PLANNED_DELAY_S, (self._step_time_s or 0.0) - MAX_PLANNED_DELAY_S))
 
     def _is_within_feed_gap(self, delay_s: float) -> bool:
-        return not self.delay_s and (self._clock.step_time_s or 0.0) + delay_s <= self._clock.step_period_s
+        return not self.delay_s and (self._step_time_s or 0.0) + delay_s <= self._clock.step_period_s
 
     def _find_deadline_delay(self, index: int, head: int) -> float:
         stage = self._fleet.stages[index]
@@ -127,8 +147,9 @@ class Throttle:
             return 0.0 if can_retire or times_left_s[0] > MIN_HANDOFF_S else MAX_PLANNED_DELAY_S
         if not estimates or stage.is_short_of_holders():
             return 0.0
-        step_time_s = self._clock.step_time_s or 0.0
-        if not staying and should_hold_head(estimates, step_time_s, times_left_s[-1], handoff_s):
+        step_time_s = self._step_time_s or 0.0
+        overlap_s = max(0.0, (self._clock.step_latency_s or 0.0) - step_time_s)
+        if not staying and should_hold_head(estimates, step_time_s, times_left_s[-1], handoff_s + overlap_s):
             return self._context.get_time() + times_left_s[-1] - self._clock.last_commit_time
         quorum_left_s = times_left_s[-missing_count:][0]
         if staying and quorum_left_s > RAMP_DURATION_S:
@@ -139,7 +160,7 @@ class Throttle:
     def _find_gradual_delay(self, stage: StageWorkers) -> float:
         if not (estimates := self._list_estimates(stage)):
             return 0.0
-        holders, step_time_s = stage.get_live_holders(), self._clock.step_time_s or 0.0
+        holders, step_time_s = stage.get_live_holders(), self._step_time_s or 0.0
         missing_count = QUORUM_SIZE - count_hosts(w for w in holders if w.member.drain is None)
         if missing_count > 0:
             time_left_s = min(self._list_times_left(stage), default=None)
@@ -161,7 +182,7 @@ class Throttle:
 
         That lasts until those learners are holders, since the delay itself improves their estimates.
         """
-        stage, step_time_s = self._fleet.stages[index], self._clock.step_time_s or math.inf
+        stage, step_time_s = self._fleet.stages[index], self._step_time_s or math.inf
         holder_count, estimates = len(stage.holders), self._list_estimates(stage)
         if not estimates or holder_count >= self._context.job.target_holder_count:
             return False

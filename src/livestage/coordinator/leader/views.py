@@ -216,7 +216,7 @@ class Views:
             upstream=upstream.sources,
             members=own.peers,
             downstream=downstream.sources,
-            step_time_s=self._clock.step_time_s or 0.0,
+            step_time_s=self._clock.step_latency_s or 0.0,
             step_period_s=self._clock.step_period_s,
             assignments=() if stage is None else self._step_assignments[stage],
             is_compute_bound=self._is_compute_bound,
