@@ -1,4 +1,4 @@
-"""The leader's side of overlapped steps: three listed steps, their latency, and a throttle that paces them."""
+"""The leader with overlapped steps: three listed steps, their latency, and a throttle that paces them."""
 
 from dataclasses import replace
 from types import SimpleNamespace
