@@ -62,7 +62,9 @@ class CallQueue:
                     self._set_process(process)
                     send_time = time.monotonic()
                     with contextlib.suppress(OSError):  # No memory for the slot. The task reports that.
-                        process.send_request(call.method, call.payloads, index=call.argument)
+                        process.send_request(
+                            call.method, call.payloads, index=call.argument, step=call.step, shard=call.shard
+                        )
                         self._sent.append((self._waiting.popleft(), send_time))
                         continue
             if self._sent:

@@ -40,6 +40,8 @@ class ProcessExecutor:
         self._start_process = start_process
         self._process: ExecutorProcess | None = None
         self._is_closed = False
+        self._step = 0
+        self._shard: int | None = None
 
     def get_running_process(self) -> "ExecutorProcess | None":
         return self._process if self._process is not None and self._process.is_running else None
@@ -66,40 +68,50 @@ class ProcessExecutor:
     def capture(self) -> StateImage:
         return self._get_process().get_image()
 
+    def select_shard(self, step: int, shard: int | None) -> None:
+        self._step, self._shard = step, shard
+
+    def _call_selected(self, method: Method, *payloads: Buffer, **arguments: Any) -> tuple[Reply, bytes]:
+        return self._get_process().call_method(
+            method, *payloads, step=self._step, shard=self._shard, **arguments
+        )
+
     def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
+        self.select_shard(0, None)
         self._get_process().call_method(
             "begin_step", batch, spec=spec, index=int(isinstance(spec, RecordedSpec))
         )
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
-        return self._get_process().call_method("forward", activation, index=index)[1]
+        return self._call_selected("forward", activation, index=index)[1]
 
     def backward(self, index: int, gradient: Buffer) -> Buffer:
-        return self._get_process().call_method("backward", gradient, index=index)[1]
+        return self._call_selected("backward", gradient, index=index)[1]
 
     def finish_backward(self) -> Reduction:
         return self._request_reduction("finish_backward")
 
     def begin_shard(self, shard: int, batch: Buffer) -> None:
-        self._get_process().call_method("begin_shard", batch, index=shard)
+        self._shard = shard
+        self._call_selected("begin_shard", batch, index=shard)
 
     def compute_piece(self, slice_index: int) -> Buffer:
-        return self._get_process().call_method("compute_piece", index=slice_index)[1]
+        return self._call_selected("compute_piece", index=slice_index)[1]
 
     def sum_pieces(self, slice_index: int, pieces: Sequence[Buffer]) -> Buffer:
-        return self._get_process().call_method("sum_pieces", *pieces, index=slice_index)[1]
+        return self._call_selected("sum_pieces", *pieces, index=slice_index)[1]
 
     def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
         return self._request_reduction("load_sum", payload, slice_index)
 
     def _request_reduction(self, method: Method, payload: Buffer = b"", index: int = 0) -> Reduction:
-        reply, _ = self._get_process().call_method(method, payload, index=index)
+        reply, _ = self._call_selected(method, payload, index=index)
         if reply.reduction is None:
             raise InvariantError(f"the reply to {method} has no reduction")
         return reply.reduction
 
     def apply(self, total: Reduction) -> bytes:
-        self._get_process().call_method("apply", total=total)
+        self._call_selected("apply", total=total)
         return self.capture().descriptor.compute_state_digest()
 
     def abort_step(self) -> None:

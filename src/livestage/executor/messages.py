@@ -61,6 +61,9 @@ class Request(Struct, frozen=True, array_like=True):
     image: ImageReference | None = None
     piece_sizes: tuple[int, ...] = ()
     """Of the parts of the payload. Only `sum_pieces` has several."""
+    step: int = 0
+    shard: int | None = None
+    """The arguments of a `select_shard` that precedes the call, unless `step` is 0."""
 
 
 class Failure(Struct, frozen=True, array_like=True):

@@ -102,6 +102,8 @@ class _StageServer:
             return Reply(failure=Failure(next(names, ""), text)), b"", []
 
     def _call_method(self, request: Request, envelope: Envelope) -> _Response:
+        if request.step:
+            self._executor.select_shard(request.step, request.shard)
         match request.method:
             case "forward":
                 return Reply(), self._executor.forward(request.index, envelope.payload), []

@@ -247,6 +247,9 @@ class LegacyStageExecutor:
             self.build_stage()
             self.load(image)
 
+    def select_shard(self, step: int, shard: int | None) -> None:
+        """Only one step and one shard are open."""
+
     def begin_shard(self, shard: int, batch: Buffer) -> None:
         spec = self.passes.spec
         check_invariant(spec.is_sharded and 0 <= shard < spec.shard_count, f"{spec} has no shard {shard}")

@@ -4,11 +4,9 @@ from collections.abc import Callable, Sequence
 from typing import Any, Literal, NamedTuple, Protocol
 
 from livestage.protocol.digests import Buffer
-from livestage.protocol.records import Revision, StepSpec
+from livestage.protocol.records import Revision
 from livestage.protocol.revisions import Proposal
 from livestage.protocol.state import StageExecutor, StateImage
-
-STEP_SLOT_COUNT = 2
 
 
 class ModelError(Exception):
@@ -33,6 +31,16 @@ class SupervisedExecutor(StageExecutor, Protocol):
     The protocol thread may call `interrupt` and `close` at any time. They do not block.
     """
 
+    def select_shard(self, step: int, shard: int | None) -> None:
+        """Address later calls to an open step and shard. `begin_step` and `begin_shard` select their own.
+
+        With `update_delay = 1`, `begin_step` may open a second step if `schedule.can_overlap`, and
+        `begin_shard` leaves the other shards open. A shard ends with its last piece, and with its step.
+        The newer step takes no `load_sum` or `apply`. The older step's `apply` makes its result the newer
+        step's parent. `load` and `abort_step` discard both steps, and an exception discards no other shard.
+        The order of the calls of different shards does not change any bit.
+        """
+
     def take_ipc_s(self) -> float:
         """Return the time that the calls since the last `take_ipc_s` spent between the two processes."""
 
@@ -44,35 +52,6 @@ class SupervisedExecutor(StageExecutor, Protocol):
 
     def close(self) -> None:
         """Kill the process and free its memory. The running and all later calls raise `ExecutorExitError`."""
-
-
-class SlotExecutor(SupervisedExecutor, Protocol):
-    """One of the `STEP_SLOT_COUNT` executors of a stage's process. Each has its own version and step.
-
-    With `update_delay = 1`, step n runs in slot `n % STEP_SLOT_COUNT`, whose `apply` of step n - 2 has left
-    the weights that its passes read. That is only an optimization: `load` and `begin_step` give the same bits
-    in any slot. A step without an update, also a skipped one, then creates a new image.
-
-    An exception in one slot leaves the other as it was. An exit, `interrupt`, `close` and a `begin_step` of
-    another revision end the process, so the other slot also raises `ExecutorExitError` until its `load`.
-    """
-
-    def get_slot(self, index: int) -> "SlotExecutor":
-        """Return the executor of slot `index`, always the same object. A new executor is slot 0."""
-
-    def begin_early_step(self, spec: StepSpec) -> None:
-        """Like `begin_step` of step n, but the slot has version n - 2, and `set_parent` follows.
-
-        Steps n - 1 and n must have one revision, with `update_delay = 1`. Step n must be sharded, and step
-        n - 1 no rollback. Until `set_parent`, the step takes every call except `apply`.
-        """
-
-    def set_parent(self, image: StateImage) -> None:
-        """Make `image`, the result of step n - 1, the slot's version, and keep step n as it is.
-
-        It may come between any two calls. Raises `InvariantError` if `image` is not a child of the version
-        with which the step began. `abort_step` leaves the slot at version n - 2 before it, and n - 1 after.
-        """
 
 
 class Installations(Protocol):
@@ -103,6 +82,9 @@ class ExecutorCall(NamedTuple):
     argument: int = 0
     """The index of the microbatch, shard or slice."""
     payloads: Sequence[Buffer] = ()
+    step: int = 0
+    shard: int | None = None
+    """The arguments of a `select_shard` that precedes the call, unless `step` is 0."""
 
 
 class CallTimes(NamedTuple):
@@ -120,5 +102,3 @@ class QueuedTask(NamedTuple):
     """Receives the times of `call`, if the executor has already run it."""
     on_success: Callable[[Any], None]
     on_error: Callable[[Exception], None]
-    priority: int = 0
-    """A task overtakes other executors' waiting tasks with a higher value, such as a later step's."""

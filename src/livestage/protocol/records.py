@@ -121,6 +121,8 @@ class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     spike_limit: Reduction | None = None
     discarded_step_count: int = msgspec.field(default=0, name="discarded")
     """Earlier steps that rollbacks undid or skipped. 0 in a skipped step, or without `compute_version`."""
+    update_delay: int = 0
+    """That of the step's revision. 0 in a skipped step."""
 
 
 class StepSpec(Struct, frozen=True, array_like=True):

@@ -88,6 +88,17 @@ def create_plan(
         config.gradient_bits if shard_count > 1 else 32,
         config.matmul_precision,
         config.boundary_bits,
+        update_delay=config.update_delay if shard_count > 1 else 0,
+    )
+
+
+def can_overlap(older: StepSpec, newer: StepSpec) -> bool:
+    """Return whether the passes of `newer` may run before `older` is applied."""
+    first, second = older.full_plan, newer.full_plan
+    return (
+        newer.step == older.step + 1
+        and first.revision == second.revision
+        and all(spec.is_sharded and spec.full_plan.update_delay == 1 for spec in (older, newer))
     )
 
 
