@@ -87,3 +87,15 @@ An independent test left four ways to lose or repeat rows. In each, the feed had
 | Another key gave a moved file other values, so it looked new | Refusing each new file while a fed one is missing, which stops ordinary spools | A new file's first rows are also read by the earlier schemas, and the cursor names the stated keys |
 
 A key that changes while the state file is lost remains open: 4 KiB of cursor cannot hold a schema.
+
+## A moved file after a key has changed its values
+
+The identity is a digest of values, so a key such as `missing` makes a fed file look new. The state file's earlier schemas showed that, and nothing did once it was lost or old.
+
+| Option | Result |
+|---|---|
+| The names of the stated keys in the cursor | It misses an added key, another value and the 17th name. It remains, since it also keeps new rows from being read without a key |
+| A digest of the schema in the cursor | Not built. A schema that is proposed from other files differs harmlessly, as in its layouts, so ordinary recoveries would stop. The next batch would also replace the digest while the moved file waits |
+| A digest of the file's lines up to its second row, in the partition's name | Chosen. A new file is refused if it starts with a partition's lines, and has another first row. Equal lines and equal keys cannot give that, so it stops no other feed |
+
+It costs 12 bytes a position, so a cursor has about 50 instead of 60. The earlier schemas remain for a file that was also saved in another notation.

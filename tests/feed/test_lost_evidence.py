@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from livestage.feed.cursors import MAX_STATED_KEYS
 from livestage.feed.files import access
 from livestage.feed.schema import Layout, Role
 from livestage.feed.source import SourceChangedError
@@ -92,16 +93,15 @@ def test_stated_key_that_the_state_file_lacks_must_be_given_again(trial, keys, n
     assert trial.list_indices() == list(range(14))
 
 
-LOST_STATE_XFAIL = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the file looks new")
-
-
 @pytest.mark.parametrize(
     ("keys", "is_state_lost"),
     [
         ({"missing": ("0",)}, False),
         ({"missing": ("1",)}, False),
         ({"columns": {"time": Role.IGNORE}}, False),
-        pytest.param({"missing": ("0",)}, True, marks=LOST_STATE_XFAIL),
+        ({"missing": ("0",)}, True),
+        ({"columns": {"time": Role.IGNORE}}, True),
+        ({"skip_lines": ("^[0-4],",)}, True),
     ],
 )
 def test_moved_file_is_refused_after_a_key_has_changed_its_values(trial, keys, is_state_lost):
@@ -113,6 +113,46 @@ def test_moved_file_is_refused_after_a_key_has_changed_its_values(trial, keys, i
     with pytest.raises(SourceChangedError, match=r"a\.csv\.gz starts with rows that were fed"):
         trial.follow_until_timeout(**keys)
     assert trial.list_indices() == list(range(10))
+
+
+@pytest.mark.parametrize("text", ["0,1000\n1,1001\n", "0,1000\r\n", "0,1000"])
+def test_moved_file_is_refused_with_an_older_value_of_a_key_in_an_old_state_file(trial, text):
+    trial.write_rows("a.csv", 10, 12)
+    trial.run_feed(missing=("0",))
+    old_state = trial.state_path.read_bytes()
+    (path := trial.spool / "b.csv").write_text(HEADER + text)
+    trial.run_feed(missing=("-1",))
+    append_text(path.rename(trial.spool / "c.csv"), "\n" + format_rows(2, 4))
+    trial.state_path.write_bytes(old_state)
+    with pytest.raises(SourceChangedError, match=r"c\.csv starts with rows that were fed"):
+        trial.run_feed()
+    trial.run_feed(missing=("-1",), continued_files=["c.csv"])
+    assert trial.list_indices() == [10, 11, *range(len(text.split())), 2, 3]
+
+
+def test_moved_file_is_refused_without_a_key_that_the_cursor_has_no_room_for(trial):
+    names = [f"a{index}" for index in range(MAX_STATED_KEYS)]
+    lines = (HEADER + format_rows(0, 4)).splitlines()
+    cells = [",".join(names), *["1," * (len(names) - 1) + "1"] * 4]
+    (path := trial.spool / "a.csv").write_text("".join(map("{},{}\n".format, lines, cells)))
+    columns = dict.fromkeys(names, Role.IGNORE)
+    trial.run_feed(columns=columns | {"time": Role.IGNORE})
+    compress_file(path.rename(trial.spool / "zold" / "a.csv"))
+    trial.state_path.unlink()
+    with pytest.raises(SourceChangedError, match=r"a\.csv\.gz starts with rows that were fed"):
+        trial.run_feed(columns=columns)
+    trial.run_feed(columns=columns | {"time": Role.IGNORE})
+    assert trial.list_indices() == list(range(4))
+
+
+def test_new_file_with_the_titles_of_a_removed_one_is_fed_after_a_key_has_changed(trial):
+    titles = "Traffic report\n\n" + HEADER
+    (path := trial.spool / "a.csv").write_text(titles + format_rows(0, 4))
+    trial.run_feed()
+    replace_file(path, titles + format_rows(4, 8), "b.csv")
+    trial.state_path.unlink()
+    trial.run_feed(missing=("0",))
+    assert trial.list_indices() == list(range(8))
 
 
 @pytest.mark.parametrize(

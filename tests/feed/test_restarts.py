@@ -349,6 +349,10 @@ def test_cursor_has_the_documented_digests(trial):
     trial.run_feed(rows_per_batch=2, columns={"site": Role.TEXT})
     first = xxhash.xxh3_64_intdigest(struct.pack("<4d", math.nan, math.nan, 1000, 0) + b"\xff\xffx\xff")
     second = xxhash.xxh3_64_intdigest(struct.pack("<4d", 0.5, 7, 1001, 0) + b"\xff\xff\xff", first)
-    total = xxhash.xxh3_64_intdigest(f"{first:016x} 2 {second}".encode())
-    expected = ["rows/1", total, {f"{first:016x}": [2, second, "a.csv"]}, ["columns.site"]]
+    text_digest = 0
+    for line in (b"value,site,load", b"1000,x,", b"1001,07,0.5"):
+        text_digest = xxhash.xxh3_64_intdigest(line, text_digest)
+    partition = f"{first:016x}{text_digest >> 16:012x}"
+    total = xxhash.xxh3_64_intdigest(f"{partition} 2 {second}".encode())
+    expected = ["rows/1", total, {partition: [2, second, "a.csv"]}, ["columns.site"]]
     assert json.loads(read_cursor(trial.cluster.batches[0])) == expected

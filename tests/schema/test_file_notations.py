@@ -2,10 +2,12 @@
 
 from datetime import datetime, timedelta
 from functools import partial
+from unittest import mock
 
 import numpy as np
 import pytest
 
+from livestage.feed.files import csv_input, scan
 from livestage.feed.files.opening import open_source
 from livestage.feed.notices import Notices
 from livestage.feed.schema import Schema, SchemaError, decode_schema, encode_schema
@@ -151,3 +153,22 @@ def test_longest_prefix_of_the_name_applies(tmp_path):
         (tmp_path / f"{name}.csv").write_text(f"cell;load\n{name};1,250\n")
     schema = Schema(decimal=".", decimal_marks={"eu": ",", "eu_n": "."})
     assert [row["load"] for row in read_directory(tmp_path, encode_schema(schema))] == [1.25, 1250, 1250]
+
+
+def test_followed_file_is_checked_before_each_read_until_it_shows_its_order(trial):
+    """The first scans leave no time for a check that may take only a share of it."""
+    first, *others = format_rows(list_times(3, 2), DMY).splitlines(keepends=True)
+    (path := trial.spool / "b.csv").write_text(HEADER + first)
+    with mock.patch.object(scan, "MAX_VERIFICATION_SHARE", 1e-9):
+        notices = trial.follow_spool(*(partial(append_text, path, row) for row in others), lambda: None)
+    assert any('date_orders."b.csv" = "dmy"' in notice for notice in notices)
+    assert len(list_later_cells(trial, "day")) == 4
+
+
+def test_followed_file_that_has_shown_its_notation_is_not_checked_again(trial):
+    rows = format_rows(list_times(22, 2), MDY).splitlines(keepends=True)
+    (path := trial.spool / "b.csv").write_text(HEADER + "".join(rows[:2]))
+    with mock.patch.object(csv_input, "check_notation", wraps=csv_input.check_notation) as check_notation:
+        trial.follow_spool(*(partial(append_text, path, row) for row in rows[2:]), lambda: None)
+    names = [call.args[0].tables[0].file.name for call in check_notation.call_args_list]
+    assert (names.count("b.csv"), len(list_later_cells(trial, "day"))) == (2, 8)

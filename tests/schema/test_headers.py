@@ -5,9 +5,10 @@ import math
 import pandas as pd
 import pytest
 
+from livestage.feed.csv_reader.headers import create_line_pattern
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.proposal import propose_schema
-from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError, UnknownHeaderError
+from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError, UnknownHeaderError, format_setting
 from tests.feed.csv_files import format_rows, format_time
 from tests.schema.tables import (
     create_sample,
@@ -278,7 +279,7 @@ def test_units_above_cells_that_are_no_plain_numbers_are_skipped(unit, cell):
 
 
 @pytest.mark.parametrize(
-    ("line", "is_row"), [("c0,", True), ("0a,NA", True), (",Mbps", False), ("(name),-", False)]
+    ("line", "is_row"), [("c0,", True), ("0a,NA", True), (",Mbps", False), ("(name),(%)", False)]
 )
 def test_first_row_without_numbers_is_no_row_of_units(line, is_row):
     cells = read_column(f"cell,load\n{line}\nc1,1\nc2,2\nc3,3\n", "cell")
@@ -350,3 +351,21 @@ def test_quoted_cell_whose_lines_are_rows_needs_its_key(cell):
     text, setting = QUOTED_CELL_TABLE.format(cell), "has_multiline_cells = true"
     expect_refusal(text, "line 5.*no closing quote", setting)
     assert read_column(text, "text", setting)[3] == cell
+
+
+@pytest.mark.parametrize("row", ["[deleted],[removed],", '"[1, 2]",(none),NA', "[INFO] start,,", "(name),,-"])
+def test_first_line_in_brackets_whose_numbers_are_missing_needs_its_key(row):
+    text = f"author,body,score\n{row}\n" + "".join(f"user {i},some words,{i}\n" for i in range(20)) + row
+    skip_setting = format_setting("skip_lines", [create_line_pattern(row)])
+    expect_refusal(text, "line 2: .* has either units or the first row", skip_setting, "header_line = 1")
+    assert read_column(text, "score", skip_setting) == list(range(20))
+    scores = read_column(text, "score", "header_line = 1")
+    assert (len(scores), scores[1:-1]) == (22, list(range(20)))
+
+
+def test_first_row_of_numbers_in_parentheses_is_not_skipped():
+    text = "profit,cash\n(100),(0.5)\n" + "".join(f"{i},{i}\n" for i in range(20))
+    expect_refusal(text, "line 2: .* has either units or the first row")
+    with pytest.raises(SchemaError, match=r"line 2, column 'profit': '\(100\)' is not a finite number"):
+        read_rows(text, "header_line = 1")
+    assert read_column(text.replace("(100),(0.5)", "(000),(EUR)"), "cash") == list(range(20))

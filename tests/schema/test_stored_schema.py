@@ -1,15 +1,14 @@
 """A schema is stored as TOML, extended by new headers, changed by options, and enforced."""
 
 import csv
-from functools import partial
 
 import pytest
 
 from livestage.cli.main import main
 from livestage.feed.notices import Notices
+from livestage.feed.producer import create_rejection_writer
 from livestage.feed.proposer import samples
 from livestage.feed.proposer.proposal import propose_schema
-from livestage.feed.rows import append_rejected_rows
 from livestage.feed.schema import Role, Schema, UnknownHeaderError, decode_schema, encode_schema
 from livestage.feed.schema_options import create_stated_schema, merge_schemas
 from livestage.forecasting.dataset import load_series
@@ -129,7 +128,7 @@ def test_skipped_rows_are_written_and_counted(tmp_path):
     expect_refusal(text, "line 4, column 'load': '2x'", setting := 'on_invalid = "skip"')
     path, notices = tmp_path / "rejected.csv", []
     schema = propose_text(text, decode_schema(setting))
-    parts = read_by_schema(text, schema, notices.append, on_rejected=partial(append_rejected_rows, path))
+    parts = read_by_schema(text, schema, notices.append, on_rejected=create_rejection_writer(path))
     assert [row["load"] for row in list_rows(parts)] == [0, 1, 3, 6, 7]
     rejected = list(csv.DictReader(path.read_text().splitlines()))
     assert {int(row["line_number"]) - 2: row["text"] for row in rejected} == invalid

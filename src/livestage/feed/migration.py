@@ -32,7 +32,7 @@ from livestage.feed.files.file_source import FileSource
 from livestage.feed.files.identity import create_partition, get_key
 from livestage.feed.files.names import Rotations, get_stem
 from livestage.feed.files.pipe_source import PipeSource
-from livestage.feed.files.scanner import FileScanner
+from livestage.feed.files.scanner import FileScanner, list_text_digests
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES
 from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.rows import Rows
@@ -429,18 +429,17 @@ class Migration:
         return columns
 
     def _continue_file(self, logged: LoggedFile, file: ListedFile) -> None:
-        self._source.check_notation(file.name, read_start(file, MAX_SAMPLE_BYTES))
+        self._source.check_notation(file.name, data := read_start(file, MAX_SAMPLE_BYTES))
         count, partition = logged.submitted_count + self._count_recovered_rows(logged.anchor, file), ""
         for chunk in ChunkQueue(self._read_file(file)).take_rows(max(0, count)):
-            if not partition and logged.position:
-                self._compare_first_time(logged.position[3][1], chunk.rows)
-            partition = partition or create_partition(get_key(int(chunk.digests[0])), self._table.positions)
+            if not partition:
+                texts = list_text_digests(data, self._source.schema.encoding, chunk.rows.line_numbers[:2][-1])
+                partition = create_partition(get_key(chunk.digests[0]) + texts[-1], self._table.positions)
+                # Early releases misread some zones. A position has the checksums of the first row.
+                dates = (a for a in self._get_columns(chunk.rows[:1]).values() if a.dtype.kind == "M")
+                checksums = {zlib.crc32(array.tobytes()) for array in dates}
+                self._has_misread_times |= bool(logged.position and checksums - set(logged.position[3][1]))
             self._add_submitted_chunk(replace(chunk, partition=partition))
-
-    def _compare_first_time(self, checksums: list[int], rows: Rows) -> None:
-        """`checksums` are those of the file's first row. Early releases misread some zones."""
-        dates = [array for array in self._get_columns(rows[:1]).values() if array.dtype.kind == "M"]
-        self._has_misread_times |= any(zlib.crc32(array.tobytes()) not in checksums for array in dates)
 
     def _count_recovered_rows(self, anchor: list[Any] | None, file: ListedFile) -> int:
         """Return how many more rows the bytes before `anchor` have now. Totals once counted as rows."""

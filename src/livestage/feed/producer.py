@@ -14,7 +14,7 @@ from livestage.feed.files.csv_input import ReadOptions
 from livestage.feed.files.opening import create_source
 from livestage.feed.migration import Migration
 from livestage.feed.row_stream import RowStream
-from livestage.feed.rows import RejectedRow, append_rejected_rows
+from livestage.feed.rows import RejectedRow
 from livestage.feed.schema import Schema
 from livestage.feed.schema_options import list_stated_keys, merge_schemas
 from livestage.feed.series_stream import SeriesStream
@@ -55,7 +55,7 @@ def feed_stream(
         records.clear()  # A successor's new input may reuse the names of the old one.
     state.properties.source_path = source_path
     rejected_path = state.path.with_suffix(REJECTED_ROWS_SUFFIX) if state.path else None
-    on_rejected = _create_rejection_writer(rejected_path) if rejected_path else None
+    on_rejected = create_rejection_writer(rejected_path) if rejected_path else None
     reading = options.reading._replace(is_schema_proposed=schema == stored, on_rejected=on_rejected)
     source = create_source(path, schema, batcher.notices, reading._replace(is_stream=True), state.index)
     migration = Migration(source, batcher, submitter, state)
@@ -74,7 +74,7 @@ def create_stream(
     return stream_type(source, batcher, submitter, state, options)
 
 
-def _create_rejection_writer(path: Path) -> Callable[[list[RejectedRow]], None]:
+def create_rejection_writer(path: Path) -> Callable[[list[RejectedRow]], None]:
     """A file that is read again rejects its rows again. Each is written once."""
     written: set[int] = set()
     with contextlib.suppress(FileNotFoundError, csv.Error), path.open(encoding="utf-8", newline="") as file:
@@ -82,7 +82,9 @@ def _create_rejection_writer(path: Path) -> Callable[[list[RejectedRow]], None]:
 
     def write_rows(rows: list[RejectedRow]) -> None:
         keyed = {hash((str(row.line_number), row.text)): row for row in rows}
-        append_rejected_rows(path, [row for key, row in keyed.items() if key not in written])
+        rows = [row for key, row in keyed.items() if key not in written]
+        with path.open("a", encoding="utf-8", newline="") as file:
+            csv.writer(file).writerows(rows if file.tell() else [RejectedRow._fields, *rows])
         written.update(keyed)
 
     return write_rows

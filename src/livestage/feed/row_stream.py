@@ -74,7 +74,7 @@ class RowStream(Stream):
                 f"fed, except the last {len(names)} (read as {', '.join(names)}), and pass "
                 "--forget-positions",
             )
-        state.replace_positions(progress.last_sequence, table.positions)
+        state.write_positions(progress.last_sequence, table.positions, is_all=True)
         return table
 
     def _rewind_partitions(self, partitions: set[str]) -> int:

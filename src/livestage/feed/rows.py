@@ -1,9 +1,6 @@
 """The typed rows that a source yields."""
 
-import csv
-from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -55,8 +52,3 @@ class RejectedRow(NamedTuple):
     line_number: int
     cause: str
     text: str
-
-
-def append_rejected_rows(path: Path, rows: Iterable[RejectedRow]) -> None:
-    with path.open("a", encoding="utf-8", newline="") as file:
-        csv.writer(file).writerows(rows if file.tell() else [RejectedRow._fields, *rows])

@@ -136,11 +136,9 @@ class FeedState(contextlib.AbstractContextManager["FeedState"]):
         rows = self._execute("SELECT partition, value FROM positions ORDER BY sequence, rowid")
         return [(partition, self._decode_value(value, Position)) for partition, value in rows]
 
-    def replace_positions(self, sequence: int, positions: Mapping[str, Position]) -> None:
-        self._execute("DELETE FROM positions")
-        self.write_positions(sequence, positions)
-
-    def write_positions(self, sequence: int, positions: Mapping[str, Position]) -> None:
+    def write_positions(self, sequence: int, positions: Mapping[str, Position], is_all: bool = False) -> None:
+        if is_all:
+            self._execute("DELETE FROM positions")
         for partition, position in positions.items():
             value = _encode_value(position)
             self._execute("REPLACE INTO positions VALUES (?, ?, ?)", partition, sequence, value)

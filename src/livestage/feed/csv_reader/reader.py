@@ -50,7 +50,7 @@ class CsvReader:
         self.header: tuple[str, ...] | None = None
         """The titles of the current table."""
         self._delimiter, self.has_header = "", False
-        self._text, self._line_count = "", 0
+        self._text, self.line_count = "", 0
         """What is decoded and not yet converted, and the number of lines before it."""
         self._layouts = list(map(schema.resolve_layout, schema.layouts))
         self._max_header_line = max((layout.header_line or 0 for layout in self._layouts), default=0)
@@ -62,19 +62,19 @@ class CsvReader:
 
     def split_tables(self, data: bytes, is_end: bool) -> Iterator[Table]:
         text = self._text + self._decoder.decode_bytes(data, is_end)
-        text = text if self._line_count else text.lstrip("\0")
+        text = text if self.line_count else text.lstrip("\0")
         self._text = text + "\n" if is_end and text and not text.endswith("\n") else text
         if self.header is None:
             self._find_header(is_end)
         if not (delimiter := self._delimiter):
             return
-        records, rest = split_records(self._source_name, self._text, delimiter, self._line_count + 1)
-        self._line_count += self._text.count("\n") - rest.count("\n")
+        records, rest = split_records(self._source_name, self._text, delimiter, self.line_count + 1)
+        self.line_count += self._text.count("\n") - rest.count("\n")
         self._text = rest
         records = records[~headers.mark_fillers(records, delimiter, self._schema.skip_lines)]
         yield from (table for table in self._split_at_headers(records) if len(table.records))
         if is_end and rest:
-            location = f"{self._source_name}, line {self._line_count + 1}"
+            location = f"{self._source_name}, line {self.line_count + 1}"
             raise SchemaError(f"{location}: a quoted cell has no closing quote")
 
     def has_partial_line(self) -> bool:
@@ -119,7 +119,7 @@ class CsvReader:
         if sum(bool(line.strip(f' "{layout.delimiter}')) for line in lines[:line_count]) > 1:
             message = f"the data starts at line {line_count + 1}"
             self._notices.report_once(f"{self._source_name}: {message}", message)
-        self._text, self._line_count = self._text.split("\n", line_count)[-1], line_count
+        self._text, self.line_count = self._text.split("\n", line_count)[-1], line_count
         self._delimiter, self.header, self.has_header = str(layout.delimiter), titles, line_count > 0
 
     def _find_start(

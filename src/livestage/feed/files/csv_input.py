@@ -10,7 +10,7 @@ from livestage.feed.files.identity import Declarations
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.notations import check_notation
 from livestage.feed.proposer.proposal import SeriesProposer, propose_schema
-from livestage.feed.proposer.samples import LayoutSample, SampleFile, SampleTable
+from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, LayoutSample, SampleFile, SampleTable
 from livestage.feed.rows import RejectedRow
 from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError
 
@@ -52,17 +52,18 @@ class CsvInput:
         self.is_schema_proposed = True
         return True
 
-    def check_notation(self, name: str, data: bytes, header: tuple[str, ...] | None = None) -> None:
+    def check_notation(self, name: str, data: bytes, header: tuple[str, ...] | None = None) -> bool:
+        """Return whether later rows of the file need no check."""
         file, tables = SampleFile(name, lambda size: data[:size]), []
         with contextlib.suppress(SchemaError):  # Reading the rows reports it.
             tables = list(self.create_reader(name, True, header).split_tables(data, is_end=False))
-        for item in (SampleTable(file, table, "") for table in tables):
-            check_notation(LayoutSample(item.table.layout, self.schema.missing, [item]), self.schema)
+        samples = (LayoutSample(t.layout, self.schema.missing, [SampleTable(file, t, "")]) for t in tables)
+        return {check_notation(s, self.schema) for s in samples} == {True} or len(data) >= MAX_SAMPLE_BYTES
 
     def create_reader(
-        self, name: str, is_quiet: bool = False, default_header: tuple[str, ...] | None = None
+        self, name: str, is_quiet: bool, header: tuple[str, ...] | None = None, schema: Schema | None = None
     ) -> CsvReader:
         """A quiet reader only identifies its file, and reports nothing."""
         notices = Notices(lambda _: None) if is_quiet else self.notices
         on_rejected = None if is_quiet else self.options.on_rejected
-        return CsvReader(name, self.schema, notices, on_rejected=on_rejected, default_header=default_header)
+        return CsvReader(name, schema or self.schema, notices, on_rejected, default_header=header)

@@ -57,20 +57,18 @@ class FileSource(CsvInput):
             interval_s = min(max(POLL_INTERVAL_S, time.monotonic() - start_time), MAX_POLL_INTERVAL_S)
             yield from scan.read_files()
             scan.delete_records(self._list_files)
+            is_changed = any(isinstance(error, FileChangedError) for error in scan.errors.values())
             if not scan.errors:
-                self._history.declarations = self._history.declarations.select_lasting()
+                patterns = self._history.declarations.new_files
+                self._history.declarations = Declarations(tuple(item for item in patterns if "*" in item))
             if self.options.should_follow:
                 self._wait_for_errors(scan.errors)
                 yield None
                 time.sleep(interval_s)
             elif not scan.errors:
                 return
-            elif scan_count == MAX_SCAN_COUNT or not self._has_raced(scan):
+            elif scan_count == MAX_SCAN_COUNT or not (is_changed or self._list_files().keys() ^ scan.files):
                 raise next(iter(scan.errors.values()))
-
-    def _has_raced(self, scan: Scan) -> bool:
-        is_changed = any(isinstance(error, FileChangedError) for error in scan.errors.values())
-        return is_changed or self._list_files().keys() != scan.files.keys()
 
     def _wait_for_errors(self, errors: Mapping[str, InvalidInputError]) -> None:
         now = time.monotonic()

@@ -3,7 +3,7 @@
 A partition is named after the digest of its first row, and a file continues it if it starts with all the rows
 that were read from it. Independent files can share a first row, so files differ if their *heads* differ,
 which end with the first row that is unlike the first. Rows that are all equal have no head, and identify no
-file without its name.
+file without its name. A partition's name also has a digest of the bytes up to the second row.
 
 Equal rows can also be the data of two writers. They are one file if rotation, compression or a renaming
 explains that. Each other case has two readings, and is refused until the user declares one.
@@ -32,7 +32,7 @@ class CopyInDoubtError(SourceChangedError):
 
 
 class Declarations(NamedTuple):
-    """The patterns of `--new-file` and `--continue-file`."""
+    """The patterns of `--new-file` and `--continue-file`. Only new files with `*` outlast the first scan."""
 
     new_files: tuple[str, ...] = ()
     continued_files: tuple[str, ...] = ()
@@ -42,10 +42,6 @@ class Declarations(NamedTuple):
 
     def is_continued(self, name: str) -> bool:
         return _has_match(name, self.continued_files)
-
-    def select_lasting(self) -> "Declarations":
-        """Return those that also apply after the feed's first scan."""
-        return Declarations(tuple(pattern for pattern in self.new_files if "*" in pattern))
 
 
 class FileRecord(Struct, frozen=True, array_like=True):
@@ -77,6 +73,9 @@ class Probe(NamedTuple):
     """What the start of a file shows."""
 
     key: str
+    text_digest: str
+    has_changed_values: bool
+    """The file starts with the lines of a partition that has another key."""
     head: Position
     digests: Mapping[int, int | None]
     """At the offsets that were asked for. `None` if the file is shorter."""
@@ -139,7 +138,9 @@ class Identifier:
         self._partitions: dict[tuple[str, str], dict[str, None]] = defaultdict(dict)
         """By key, and by the current name of a file that can continue them. That is empty for any file."""
         self._key_counts = Counter(partition[:_KEY_LENGTH] for partition in positions)
+        self.keys_by_text: dict[str, set[str]] = defaultdict(set)
         for partition, position in positions.items():
+            self.keys_by_text[partition[_KEY_LENGTH:].partition(".")[0]].add(partition[:_KEY_LENGTH])
             self._index_partition(partition, [position.name, *self._earlier_names.get(partition, ())])
 
     def _index_partition(self, partition: str, names: Iterable[str]) -> None:
@@ -288,7 +289,8 @@ class Identifier:
 
     def _create_decision(self, probe: Probe) -> Decision:
         index, self._key_counts[probe.key] = self._key_counts[probe.key], self._key_counts[probe.key] + 1
-        return Decision(create_partition(probe.key, self._positions, self._holders, first_index=index))
+        prefix = probe.key + probe.text_digest
+        return Decision(create_partition(prefix, self._positions, self._holders, first_index=index))
 
     def _list_candidates(self, name: str, probe: Probe) -> list[str]:
         """Return the partitions with the file's first row that neither the head nor the name excludes."""

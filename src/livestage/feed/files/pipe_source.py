@@ -14,7 +14,7 @@ from livestage.feed.files.scanner import MAX_BLOCK_BYTES, RowScanner, skip_rows
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, SampleFile
 from livestage.feed.schema import Schema, UnknownHeaderError
-from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
+from livestage.feed.source import Chunk, Position, SourceChangedError
 
 SAMPLE_TIME_S = 2.0
 """The schema is proposed from what arrives in this time. It is also the interval between attempts."""
@@ -54,12 +54,9 @@ class PipeSource(CsvInput):
             f"Repeat them, or pass --continue-file {self.name} to skip that many rows, or --new-file "
             f"{self.name} to feed all its rows",
         )
-        chunks: Iterator[Chunk] = itertools.chain(list(self._last_chunks), self._chunks)
-        if self.options.declarations.is_continued(self.name):
-            partition, chunks = None, _declare_start(chunks, start.offset)
-        else:
-            chunks = skip_rows(chunks, start, error)
-        for chunk in chunks:
+        chunks = itertools.chain(list(self._last_chunks), self._chunks)
+        partition = None if (is_declared := self.options.declarations.is_continued(self.name)) else partition
+        for chunk in skip_rows(chunks, start, None if is_declared else error):
             partition = partition or create_partition(self._key, positions)
             if not partition.startswith(self._key):
                 raise error
@@ -90,7 +87,7 @@ class PipeSource(CsvInput):
         """The pipe may have a header that a stored schema lacks."""
         while True:
             self.check_notation(self.name, bytes(self._sample))
-            scanner = RowScanner(self.create_reader(self.name), get_stem(self.name))
+            scanner = RowScanner(self.create_reader(self.name, is_quiet=False), get_stem(self.name))
             try:
                 is_end = self._has_ended and not self.options.should_follow
                 chunks = scanner.scan_bytes(bytes(self._sample), is_end)
@@ -126,12 +123,3 @@ class PipeSource(CsvInput):
             data += (part := os.read(self._descriptor, MAX_BLOCK_BYTES))
             self._has_ended = not part
         return bytes(data)
-
-
-def _declare_start(chunks: Iterator[Chunk], skipped_count: int) -> Iterator[Chunk]:
-    for chunk in chunks:
-        count = skipped_count - chunk.start.offset
-        if 0 < count <= len(chunk):
-            yield create_empty_chunk("", chunk.get_position(count))
-        if count < len(chunk):
-            yield chunk.slice_rows(max(0, count))

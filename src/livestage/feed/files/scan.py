@@ -11,14 +11,12 @@ from functools import cache, partial
 
 from msgspec import structs
 
-from livestage.feed.csv_reader.reader import CsvReader
 from livestage.feed.files import access, identity
 from livestage.feed.files.access import FileChangedError, ListedFile, ReadError, Signature, read_start
 from livestage.feed.files.csv_input import CsvInput
 from livestage.feed.files.identity import Decision, Declarations, FileIndex, FileRecord, Probe, get_key
 from livestage.feed.files.names import Rotations, is_compressed, remove_compression_suffix
-from livestage.feed.files.scanner import FileScanner, list_row_values, skip_rows
-from livestage.feed.notices import Notices
+from livestage.feed.files.scanner import FileScanner, list_row_values, list_text_digests, skip_rows
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, SampleFile
 from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError, UnknownHeaderError
 from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
@@ -29,6 +27,8 @@ MAX_VERIFICATION_SHARE = 0.05
 """Of the time, for comparing a growing file from its start. In between, only its tail is compared."""
 TIMESTAMP_RESOLUTION_S = 0.05
 """A file that has changed this recently may change again without a new signature."""
+MAX_SHIFTED_LINES = 1000
+"""A key can move a file's first rows up by this many lines without hiding that the file was fed."""
 _COMPARED_BYTES = 4096
 
 
@@ -41,7 +41,7 @@ class _OpenScanner:
     verification_time: float = 0.0
     """When the next comparison from the start is due."""
     is_verified: bool = True
-    notation_time: float = 0.0
+    is_notation_decided: bool = False
 
 
 @dataclass
@@ -153,9 +153,8 @@ class Scan:
                 return None
             if item.is_verified:
                 item.verification_time = start_time + (time.monotonic() - start_time) / MAX_VERIFICATION_SHARE
-            if start_time >= item.notation_time:
-                self._check_notation(name)
-                item.notation_time = start_time + (time.monotonic() - start_time) / MAX_VERIFICATION_SHARE
+            if not item.is_notation_decided:
+                item.is_notation_decided = self._check_notation(name, read_start(file, MAX_SAMPLE_BYTES))
         self._history.scanners[name] = item
         return item
 
@@ -171,11 +170,12 @@ class Scan:
             return self._read_probe(name, extra_offset)
 
     def _read_probe(self, name: str, extra_offset: int) -> Probe | None:
-        self._check_notation(name)
         file, scanner = self.files[name], self._create_scanner(name, is_quiet=True)
-        digests: dict[int, int | None] = {}
+        self._check_notation(name, data := read_start(file, MAX_SAMPLE_BYTES))
+        digests, line_numbers = dict[int, int | None](), list[int]()
 
         def record_digests(chunk: Chunk) -> None:
+            line_numbers.extend(chunk.rows.line_numbers[:2].tolist())
             if not chunk.start.offset:
                 offsets = self._identifier.list_offsets(name, get_key(int(chunk.digests[0])))
                 digests.update(dict.fromkeys({*offsets, *self._offsets, extra_offset}) | {0: 0})
@@ -193,7 +193,7 @@ class Scan:
                 break
         else:
             end = scanner.position
-        head = scanner.head
+        head, line_count = scanner.head, (*line_numbers[1:], scanner.reader.line_count)[0]
         # An earlier run may have read the unterminated last line.
         if end and (end.offset or not scanner.has_partial_line() or self._is_last_line_complete(name)):
             try:
@@ -206,12 +206,14 @@ class Scan:
             self._empty_names.add(name)
             self._source.notices.report_names("found no data rows in", [name] * bool(file.signature.size))
             return None
-        return Probe(get_key(scanner.first_digest), head, digests, end, file.modification_time_ns)
+        key, line_count = get_key(scanner.first_digest), max(line_count, line_numbers[0])
+        texts = list_text_digests(data, self._source.schema.encoding, line_count + MAX_SHIFTED_LINES)
+        is_changed = any(self._identifier.keys_by_text.get(text, set()) - {key} for text in texts)
+        return Probe(key, texts[:line_count][-1], is_changed, head, digests, end, file.modification_time_ns)
 
-    def _check_notation(self, name: str) -> None:
-        data = read_start(self.files[name], MAX_SAMPLE_BYTES)
+    def _check_notation(self, name: str, data: bytes) -> bool:
         try:
-            self._source.check_notation(name, data, self._default_headers[name])
+            return self._source.check_notation(name, data, self._default_headers[name])
         except SampleTooSmallError as error:
             raise ReadError(str(error)) if self._source.options.should_follow else error from None
 
@@ -289,19 +291,21 @@ class Scan:
             raise SourceChangedError(f"{name} has no header, unlike other files", f"Add it, {remedy}")
         current = self._identifier.find_unrotated_file(name) if probe.head.offset == 2 else None
         is_excerpt = current and next(self._iterate_row_pairs(name), ()) in self._iterate_row_pairs(current)
-        is_fed = any(self._has_fed_head(name, probe, item) for item in self._history.index.earlier_schemas)
+        is_fed = self._source.options.is_strict() and self._has_changed_values(name, probe)
         if is_excerpt or is_fed or self._source.is_fed_earlier(self.files[name], self._positions):
             raise SourceChangedError(f"{name} starts with rows that were fed", f"Delete them, {remedy}")
 
-    def _has_fed_head(self, name: str, probe: Probe, schema: Schema) -> bool:
-        """Whether an earlier `schema` gives the file other first rows, which are those of a partition."""
-        schema, header = structs.replace(schema, on_invalid="skip"), self._default_headers[name]
-        scanner = FileScanner(CsvReader(name, schema, Notices(lambda _: None), default_header=header), "")
-        with contextlib.suppress(SchemaError):
-            any(scanner.head.offset for _ in scanner.iterate_chunks(self.files[name]))
-        key, heads = get_key(scanner.first_digest or 0), self._history.index.heads
-        is_changed = self._source.options.is_strict() and (key, scanner.head) != (probe.key, probe.head)
-        return is_changed and key in self._positions and heads.get(key) in (None, 0, scanner.head.digest)
+    def _has_changed_values(self, name: str, probe: Probe) -> bool:
+        """Whether the file's bytes, or its rows by an earlier schema, show that a key hides its partition."""
+        for schema in self._history.index.earlier_schemas:
+            scanner = self._create_scanner(name, True, structs.replace(schema, on_invalid="skip"))
+            with contextlib.suppress(SchemaError):
+                any(scanner.head.offset for _ in scanner.iterate_chunks(self.files[name]))
+            key, head = get_key(scanner.first_digest or 0), scanner.head
+            heads = (self._history.index.heads.get(item) for item in self._positions if item.startswith(key))
+            if (key, head) != (probe.key, probe.head) and not {None, 0, head.digest}.isdisjoint(heads):
+                return True
+        return probe.has_changed_values
 
     def _iterate_row_pairs(self, name: str) -> Iterator[tuple[bytes, ...]]:
         chunks = self._create_scanner(name, is_quiet=True).iterate_chunks(self.files[name])
@@ -352,8 +356,8 @@ class Scan:
             return False
         return os.path.realpath(file.path) not in self._list_written_paths()
 
-    def _create_scanner(self, name: str, is_quiet: bool) -> FileScanner:
-        reader = self._source.create_reader(name, is_quiet, self._default_headers[name])
+    def _create_scanner(self, name: str, is_quiet: bool, schema: Schema | None = None) -> FileScanner:
+        reader = self._source.create_reader(name, is_quiet, self._default_headers[name], schema)
         return FileScanner(reader, self._rotations.get_stem(name))
 
     def delete_records(self, list_names: Callable[[], Collection[str]]) -> None:

@@ -4,6 +4,7 @@ The digest covers the typed values, so another notation or `--text-column` keeps
 cursors: a change of `list_row_values` or of the hash needs a migration.
 """
 
+import re
 from collections.abc import Iterator
 from dataclasses import replace
 
@@ -16,7 +17,7 @@ from livestage.feed.csv_reader.reader import CsvReader
 from livestage.feed.files.access import FileChangedError, ListedFile, open_file
 from livestage.feed.files.names import is_compressed
 from livestage.feed.rows import Rows
-from livestage.feed.source import Chunk, Position
+from livestage.feed.source import Chunk, Position, create_empty_chunk
 
 MAX_BLOCK_BYTES = 1 << 20
 FIRST_BLOCK_BYTES = 1 << 14
@@ -44,6 +45,13 @@ def list_row_values(rows: Rows) -> list[bytes]:
     joined = pc.binary_join_element_wise(packed.cast(pa.binary()), *texts, b"\xff")
     values: list[bytes] = joined.to_pylist()
     return values
+
+
+def list_text_digests(data: bytes, encoding: str, line_count: int) -> list[str]:
+    """Return a chained digest after each line. It covers the bytes, since `encoding` is a key too."""
+    lines, digest = re.split(r"\r\n?|\n", data.decode(encoding, "replace"), maxsplit=line_count), 0
+    encoded = (line.encode(encoding, "replace") for line in lines[:line_count])
+    return [f"{(digest := xxhash.xxh3_64_intdigest(line, digest)) >> 16:012x}" for line in encoded]
 
 
 class RowScanner:
@@ -132,11 +140,13 @@ class FileScanner(RowScanner):
             return hasher.digest() == self._hasher.digest()
 
 
-def skip_rows(chunks: Iterator[Chunk], start: Position, error: Exception) -> Iterator[Chunk]:
-    """Yield the rows after `start`. Raise `error` if the rows before it have another digest."""
+def skip_rows(chunks: Iterator[Chunk], start: Position, error: Exception | None) -> Iterator[Chunk]:
+    """Yield the rows after `start`. Raise `error` if its digest differs, or without one declare the start."""
     for chunk in chunks:
         count = start.offset - chunk.start.offset
-        if 0 < count <= len(chunk) and chunk.get_position(count).digest != start.digest:
+        if 0 < count <= len(chunk) and error and chunk.get_position(count).digest != start.digest:
             raise error
+        if 0 < count <= len(chunk) and not error:
+            yield create_empty_chunk("", chunk.get_position(count))
         if count < len(chunk):
             yield chunk.slice_rows(max(0, count))

@@ -168,6 +168,10 @@ def _select_table(source_name: str, delimiter: str, lines: list[_Line], tables: 
         )
     is_line_needed = not evident and any(i.number < header.number and _is_row_like(i, rows) for i in lines)
     units += [line for line in lines if header.number < line.number < rows[0].number and _is_decoration(line)]
+    for line in (i for i in units if re.search(r"[(\[]", i.text) and not _has_unit_cells(i, rows)):
+        cause = f"{source_name}, line {line.number}: {line.text[:80]!r} has either units or the first row"
+        setting = format_setting("skip_lines", [headers.create_line_pattern(line.text)])
+        ambiguity = ambiguity or SchemaError(cause, setting, format_setting("header_line", header.number))
     texts = tuple(line.text for line in units)
     return FoundHeader(delimiter, tuple(header.cells), header.number, texts, is_line_needed, ambiguity)
 
@@ -250,8 +254,9 @@ def _is_decoration(line: _Line) -> bool:
 
 
 def _has_unit_cells(line: _Line, rows: Sequence[_Line]) -> bool:
-    """Whether `line` is no row whose numbers are missing."""
-    return any(line.kinds[i] == "text" for i in _list_typed_indices(rows) if i < len(line.kinds))
+    """Whether `line` is no row whose numbers are missing, or negative as accountants write them."""
+    cells = (line.cells[i] for i in _list_typed_indices(rows) if line.kinds[i : i + 1] == ["text"])
+    return any(not re.fullmatch(r"\([1-9][\d.,]*\)|\(0[.,]\d+\)", cell) for cell in cells)
 
 
 def _select_header_line(table: _Table) -> tuple[_Line, list[_Line], _Line | None]:

@@ -36,14 +36,16 @@ def propose_decimal(sample: LayoutSample, names: Sequence[str], schema: Schema) 
     return marks.pop() if len(marks) == 1 else None
 
 
-def check_notation(sample: LayoutSample, schema: Schema) -> None:
-    """Refuse one file with another notation than its layout, before 12/06 is misread and 13/06 is invalid."""
+def check_notation(sample: LayoutSample, schema: Schema) -> bool:
+    """Refuse a file in another notation than its layout's. Return whether its rows exclude any other."""
     layout, roles, file_name = sample.layout, schema.columns, sample.tables[0].file.name
     names = [name for name in layout.names if roles.get(name) in {Role.NUMBER, *VALUE_ROLES}]
     may_differ = layout.decimal and (layout.delimiter != "," or match_cells(sample.texts, '"').any())
-    if may_differ and (mark := propose_decimal(sample, names, schema)) not in (None, layout.decimal):
+    if (mark := propose_decimal(sample, names, schema) if may_differ else None) not in (None, layout.decimal):
         cause = f"{file_name} has the decimal mark {mark!r}, and the schema has {layout.decimal!r}"
         raise SchemaError(cause, format_setting(f"decimal_marks.{file_name}", mark))
+    has_mark = mark if may_differ else not layout.decimal or match_cells(sample.texts, r"\d\.\d").any()
+    is_decided = bool(has_mark)
     names = [name for name in layout.names if name == layout.time_column or roles.get(name) is Role.TIME]
     for name, order in itertools.product(names, set(dates.DATE_ORDERS) & set(layout.time_formats or ())):
         cells, readings = list_date_readings(sample.list_columns(name, tuple(schema.date_orders))[0].unique())
@@ -55,3 +57,5 @@ def check_notation(sample: LayoutSample, schema: Schema) -> None:
             settings = [format_setting(f"date_orders.{file_name}", item) for item in readings]
             settings += [format_setting("date_order", order)] * is_monthly
             raise (SampleTooSmallError if is_monthly else SchemaError)(cause, *settings)
+        is_decided &= len(days) != 1 or days[0].day > 12
+    return is_decided
