@@ -90,6 +90,11 @@ class Node:
             [pid for item in self._processes for pid in groups.get(item.pid, ())]
         )
 
+    def read_cpu_times(self) -> tuple[float, float]:
+        """Return the CPU seconds of all processes, and of the livestage process alone."""
+        main_usage = linux.read_resource_usage([process.pid for process in self._processes[-1:]])
+        return self.read_usage().cpu_s, main_usage.cpu_s
+
     def report_disk(self) -> None:
         """Call it only while the node is stopped."""
         observation.send_report(self._observer, self._create_disk_report(None))

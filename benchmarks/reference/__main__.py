@@ -123,6 +123,10 @@ def create_parser() -> argparse.ArgumentParser:
     add("--replay", action="store_true", help="compare exports with a replay; the client must fit all stages")
     add_number("--replay-steps", 0, "if not 0, export the full state, and replay this many steps from it")
     add("--trace", action="store_true", help="save a trace of the last steps")
+    add(
+        "--record-at", type=float, nargs="+", default=[], help="when to save traces for benchmarks.time_table"
+    )
+    add_number("--record-steps", 6, "the steps in each of those recordings")
     add("--trace-stall", type=float, help="at once, trace the first two steps that stall this many seconds")
     return parser
 

@@ -66,6 +66,8 @@ def run_client(options: Namespace) -> int:
     trace_step = partial(save_trace, directory / "fleet", options.output)
     if options.trace_stall is not None:
         run.schedule_call(0.0, trace_stalls, run.recorder, options.trace_stall, trace_step)
+    for time_s in options.record_at:
+        run.schedule_call(time_s, record_steps, directory / "fleet", options, time_s)
     run.finish_recording("final.safetensors" if options.replay else None, options.backlog_timeout)
     if options.trace:
         trace_step("last", run.recorder.head - 1)
@@ -136,3 +138,10 @@ def save_trace(fleet_directory: Path, output_directory: Path, name: str, step: i
     arguments = [f"--config={fleet_directory / 'operator' / 'client.toml'}", f"--step={step}", "--steps=2"]
     path = output_directory / f"trace-{name}.json"
     subprocess.run([sys.executable, "-m", "livestage", "trace", path, *arguments])
+
+
+def record_steps(fleet_directory: Path, options: Namespace, time_s: float) -> None:
+    """Use another process, so that decoding does not delay the observer."""
+    paths = [fleet_directory / "operator" / "client.toml", options.output / f"recording-{time_s:g}.gz"]
+    command = [sys.executable, "-m", "benchmarks.time_table.recording", *paths, str(options.record_steps)]
+    subprocess.run(command, check=True)

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from benchmarks.machines import observation
 from benchmarks.machines.node import Node
 from benchmarks.reference import plan
+from benchmarks.time_table import machine_load
 from livestage.protocol.config_files import replace_file
 from livestage.testbed.linux import ResourceUsage
 
@@ -24,6 +25,7 @@ def run_server(options: Namespace) -> None:
         interval_s = observation.compute_heartbeat_interval(len(options.hosts))
         node = Node(name, directory, directory / "data", observer, log_file, interval_s)
         node.start_processes()
+        machine_load.start_sampling(options.output / f"{name}.load.jsonl", node.read_cpu_times)
         start = observation.wait_for_value(observer, plan.START_KEY, plan.RunStart)
         end = pool.submit(observation.wait_for_value, observer, plan.END_KEY, bool)
         outage = plan.plan_outages(options, start).get(name)
