@@ -92,6 +92,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [One stage's step](stage-step.md)
 - [Step speed against PyTorch's pipeline](step-speed.md)
 - [A step's critical path](critical-path.md)
+- [Where the time goes on 240 machines](time-table.md)
 - [The latency of one pass](pass-latency.md)
 - [The cost of a hop](hop-cost.md)
 - [From the last backward pass to the next forward pass](step-tail.md)

@@ -1,5 +1,6 @@
 """Samples a machine's CPU and disk counters, which show what the traces cannot: stolen and foreign time."""
 
+import operator
 import os
 import threading
 import time
@@ -7,6 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import astuple
 
 SAMPLE_INTERVAL_S = 1.0
 
@@ -42,3 +44,19 @@ def start_sampling(path: Path, read_node_cpu: Callable[[], tuple[float, float]])
 
 def load_samples(path: Path) -> list[LoadSample]:
     return msgspec.json.Decoder(LoadSample).decode_lines(path.read_bytes())
+
+
+def compute_shares(samples: list[LoadSample], start_unix_s: float, end_unix_s: float) -> dict[str, float]:
+    """Return how the machine's cores were used between the samples that are nearest to the two times."""
+    first, last = (
+        min(samples, key=lambda sample: abs(sample.unix_s - time_s)) for time_s in (start_unix_s, end_unix_s)
+    )
+    _, busy_s, idle_s, stolen_s, node_s, worker_s = map(operator.sub, astuple(last), astuple(first))
+    durations = {
+        "executor": node_s - worker_s,
+        "worker": worker_s,
+        "other processes and the network": busy_s - node_s,
+        "stolen by the host": stolen_s,
+        "idle": idle_s,
+    }
+    return {name: value / (busy_s + idle_s + stolen_s) for name, value in durations.items()}
