@@ -40,8 +40,8 @@ def run_steps(simulation: Simulation, step_count: int) -> float:
 
 def get_assignment(simulation: Simulation) -> StageAssignment:
     """Return that of stage 1 in the next step."""
-    view = simulation.cluster.get_holders(1)[0].process.machine.machine.view
-    return view.assignments[0].own
+    leader = simulation.cluster.get_leader().process.machine.node.leader
+    return leader.assignments.get_next_assignment(1)
 
 
 def get_sources(simulation: Simulation) -> list[Node]:
@@ -58,7 +58,7 @@ def slow_down(node: Node, resource: str) -> None:
 
 
 def check_slow_holder_loses_its_shard(resource: str, holder_count: int) -> None:
-    with start_fleet(holder_count) as simulation:
+    with start_fleet(holder_count, period_s=3.0) as simulation:
         node = get_sources(simulation)[0]
         slow_down(node, resource)
         run_steps(simulation, 4)
@@ -104,7 +104,7 @@ def start_race(simulation: Simulation) -> tuple[Node, Node]:
     """Slow down shard 0's second source between two steps. Return both leading sources."""
     run_steps(simulation, 1)
     first, second, *_ = get_sources(simulation)
-    second.compute_slowdown = 3.0
+    first.compute_slowdown, second.compute_slowdown = 0.8, 3.0
     return first, second
 
 
@@ -115,6 +115,7 @@ def check_parts_race() -> None:
         run_steps(simulation, 1)
         taken = {(name, item.part[0]) for sender, name, item in sent if sender == first.name}
         assert {(peer, 0), (peer, SUM_SHARD), (second.name, 0)} <= taken
+        assert not simulation.scheduler.coverage["gradient_sources_replaced"]
 
 
 def test_first_computation_supplies_pieces_and_sums_also_of_a_reducers_own_shard() -> None:
@@ -122,13 +123,13 @@ def test_first_computation_supplies_pieces_and_sums_also_of_a_reducers_own_shard
 
 
 def check_few_parts_are_sent_twice() -> None:
-    with start_fleet(4) as simulation:
+    with start_fleet(4, link_mbps=400.0) as simulation:
         for index, node in enumerate(simulation.cluster.workers):
-            node.compute_slowdown = 1 + index / 100
+            node.compute_slowdown = 1 + index / 50
         sent = record_parts(simulation)
         run_steps(simulation, 6)
         counts = Counter((name, item.step, item.part) for _, name, item in sent)
-        assert counts.total() < 1.1 * len(counts)
+        assert counts.total() < 1.03 * len(counts)
         assert not simulation.scheduler.coverage["gradient_sources_replaced"]
 
 

@@ -471,6 +471,7 @@ class GradientInventory(Message, frozen=True):
     step: int
     request_count: int
     request_time: float
+    send_time: float
     parts: tuple[GradientPart, ...]
 
 

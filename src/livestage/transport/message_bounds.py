@@ -47,6 +47,7 @@ _FIELD_BOUNDS: dict[tuple[type, str], Bounds] = {
     (StateDescriptor, "chunk_digests"): Bounds(max_byte_count=32 << 20),
     (messages.CopyProgress, "sources"): _NAMES,
     (messages.GradientInventory, "request_time"): _SIGNED,
+    (messages.GradientInventory, "send_time"): _SIGNED,
     (messages.GradientPayload, "send_time"): _SIGNED,
     (messages.GradientPoll, "send_time"): _SIGNED,
     (messages.Heartbeat, "dial_results"): _NAMES._replace(max_item_count=1 << 12),

@@ -125,7 +125,7 @@ class GradientFetcher:
         plan, now = self._plan, self._context.outbox.now
         if plan is None or message.step != plan.attempt[1] or sender not in plan.members:
             return False
-        self._context.speed_meter.record_transit(sender, now - message.send_time)
+        self._context.speed_meter.record_payload(sender, message, now)
         if message.part not in self._sources:
             return False
         del self._sources[message.part]
@@ -155,7 +155,7 @@ class GradientFetcher:
         if not any(peer.name == sender for peer in view.members):
             return
         self._probes.record_answer(sender, now, view.step_time_s)
-        self._context.speed_meter.record_answer(sender, message.request_time, now)
+        self._context.speed_meter.record_answer(sender, message, now)
         if plan is None or message.step != plan.attempt[1]:
             return
         parts = set(message.parts)

@@ -68,8 +68,11 @@ class GradientServer:
             self.send_parts(view, outputs)
         elif sender in self._members:
             parts = tuple(_list_parts(sender, message, view, outputs))
-            inventory = GradientInventory(message.step, message.request_count, message.send_time, parts)
-            self._context.outbox.send(sender, inventory)
+            outbox = self._context.outbox
+            outbox.send(
+                sender,
+                GradientInventory(message.step, message.request_count, message.send_time, outbox.now, parts),
+            )
 
     def send_parts(self, view: View, outputs: Mapping[int, StepOutputs]) -> None:
         outbox, offers = self._context.outbox, []

@@ -5,8 +5,8 @@ import statistics
 from collections import deque
 from collections.abc import Collection
 
-from livestage.protocol.messages import Direction
-from livestage.protocol.records import StepSpec
+from livestage.protocol.messages import Direction, GradientInventory, GradientPayload, StreamPayload
+from livestage.protocol.records import REDUCTION_SIZE, StepSpec
 from livestage.protocol.schedule import get_shard_microbatches
 from livestage.protocol.speeds import HolderSpeed
 from livestage.protocol.timeouts import TIMEOUTS
@@ -44,8 +44,9 @@ class SpeedMeter:
         self._slice_count, self._microbatch_count = 0, 0
         self._round_trips_s: dict[str, deque[float]] = {}
         self._probe_time = -math.inf
-        self._transit_ranges_s: dict[str, tuple[float, float]] = {}
-        """By sender, since the last update. Both include the offset between the clocks."""
+        self._shortest_transits_s: dict[str, float] = {}
+        self._longest_transits_s: dict[type, dict[str, float]] = {StreamPayload: {}, GradientPayload: {}}
+        """By sender, since the last update. Both include the offset between the two clocks."""
         self._speed: HolderSpeed | None = None
 
     def estimate_speed(self) -> HolderSpeed | None:
@@ -88,10 +89,11 @@ class SpeedMeter:
                 self._updates.add_call(duration_s, 1)
                 self._record_queue_delay()
 
-    def record_transit(self, sender: str, transit_s: float) -> None:
-        """`transit_s` is a message's arrival time, less its send time on the sender's clock."""
-        shortest_s, longest_s = self._transit_ranges_s.get(sender, (transit_s, transit_s))
-        self._transit_ranges_s[sender] = (min(shortest_s, transit_s), max(longest_s, transit_s))
+    def record_payload(self, sender: str, message: StreamPayload | GradientPayload, now: float) -> None:
+        transit_s, longest_s = now - message.send_time, self._longest_transits_s[type(message)]
+        if len(message.payload) > REDUCTION_SIZE:
+            longest_s[sender] = max(transit_s, longest_s.get(sender, transit_s))
+        self._record_transit(sender, transit_s)
 
     def start_probe(self, names: Collection[str], now: float) -> bool:
         """Return whether to measure the round trips to `names`, the stage's other members."""
@@ -100,10 +102,11 @@ class SpeedMeter:
             self._round_trips_s = {name: item for name, item in self._round_trips_s.items() if name in names}
         return is_due
 
-    def record_answer(self, sender: str, request_time: float, now: float) -> None:
+    def record_answer(self, sender: str, message: GradientInventory, now: float) -> None:
         """The shorter of two round trips omits a connection's setup and a pause of either process."""
-        if request_time == self._probe_time:
-            self._round_trips_s.setdefault(sender, deque(maxlen=2)).append(now - request_time)
+        self._record_transit(sender, now - message.send_time)
+        if message.request_time == self._probe_time:
+            self._round_trips_s.setdefault(sender, deque(maxlen=2)).append(now - message.request_time)
 
     def _estimate_passes_s(self) -> float:
         forward_s, backward_s = (mean.duration_s for mean in self._passes.values())
@@ -111,7 +114,14 @@ class SpeedMeter:
 
     def _record_queue_delay(self) -> None:
         """A queue that most senders meet is in this worker's link. Any link has one after a burst."""
-        delays_s = [longest - shortest for shortest, longest in self._transit_ranges_s.values()]
-        delay_s = statistics.median_low([delay_s for delay_s in delays_s if delay_s] or [0.0])
+        delay_s = max(
+            statistics.median(
+                [time_s - self._shortest_transits_s[name] for name, time_s in times_s.items()] or [0.0]
+            )
+            for times_s in self._longest_transits_s.values()
+        )
         self._queue.add_call(max(0.0, delay_s - TIMEOUTS.lag_s), 1)
-        self._transit_ranges_s = {}
+        self._shortest_transits_s, self._longest_transits_s = {}, {StreamPayload: {}, GradientPayload: {}}
+
+    def _record_transit(self, sender: str, transit_s: float) -> None:
+        self._shortest_transits_s[sender] = min(transit_s, self._shortest_transits_s.get(sender, transit_s))

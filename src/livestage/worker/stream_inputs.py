@@ -51,7 +51,7 @@ class StreamInputs:
         subscription.record_payload(sender)
         if key in self._sources:
             self.meter.record_payload(sender, message, self._context.outbox.now)
-            self._context.speed_meter.record_transit(sender, self._context.outbox.now - message.send_time)
+            self._context.speed_meter.record_payload(sender, message, self._context.outbox.now)
             stepper.add_payload(message)
             self._update_position(view, stepper, *key)
 
