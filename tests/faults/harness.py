@@ -317,6 +317,12 @@ class FaultRun(ScenarioRunner):
         for fault in faults:
             fault.end_s = self.get_time()
 
+    def slow_down_passes(self):
+        """Make the job compute-bound, so that its holders race."""
+        (self._gate_directory / "slow").touch()
+        step = 2 * self.recorder.head + 4
+        self.wait_until(lambda: self.recorder.head >= step, "a majority of slow steps", MAX_DURATION_S)
+
     @contextlib.contextmanager
     def hold_at_gate(self, names, phase, should_wait=True):
         """Block the workers' model code in `phase`. Yield the files that they write on arrival."""

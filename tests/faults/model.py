@@ -1,7 +1,8 @@
 """A model with dropout, BatchNorm and a long warm-up, in which a test can stop a worker at an exact point.
 
 While the file `<gate_directory>/<pid>.<phase>` exists, that worker blocks in that phase of its next step.
-A worker's process id is also the process group of its executor.
+A worker's process id is also the process group of its executor. While `<gate_directory>/slow` exists, every
+forward pass takes `SLOW_PASS_S` longer.
 """
 
 import json
@@ -18,6 +19,7 @@ from livestage.compute.model import PipelineModel, map_gradient, split_sequentia
 WARM_UP_STEP_COUNT = 10_000
 MICROBATCH_COUNT = 2
 """Of each shard."""
+SLOW_PASS_S = 0.25
 FEATURE_COUNT = 8
 MAX_FEATURE = 1000.0
 RANGE_ERROR = f"features exceed {MAX_FEATURE}"
@@ -50,6 +52,8 @@ class Block(nn.Module):
     def forward(self, inputs):
         step = int(self.rest[0].num_batches_tracked) // MICROBATCH_COUNT + 1
         wait_at_gate(self.gate_directory, "forward", step, self.first.weight)
+        if Path(self.gate_directory, "slow").exists():
+            time.sleep(SLOW_PASS_S)
         hidden = map_gradient(
             self.first(inputs),
             lambda _: wait_at_gate(self.gate_directory, "backward", step, self.first.weight),

@@ -1,5 +1,7 @@
 """Data-parallel shards with quantization. `--sharded` runs the other fault tests that way."""
 
+import contextlib
+
 import pytest
 
 from livestage.protocol.batches import encode_batch
@@ -9,7 +11,7 @@ from livestage.testbed.cluster import LocalCluster
 from tests.commands import run_command
 from tests.faults import model
 from tests.faults.harness import read_blocked_step, run_fault_test
-from tests.faults.test_corruption import flip_weight_in_each_stage
+from tests.faults.test_corruption import flip_weight, flip_weight_in_each_stage
 from tests.faults.test_crash_phases import crash_holder_in_each_commit_phase
 
 pytestmark = pytest.mark.cluster
@@ -98,3 +100,27 @@ def test_holder_of_two_shards_crashes_in_each_phase_of_a_commit(tmp_path):
 
 def test_flipped_bit_in_the_memory_of_a_holder_of_one_shard(tmp_path):
     run_fault_test(tmp_path, flip_weight_in_each_stage, shard_count=2, step_period_s=0.5)
+
+
+@pytest.mark.parametrize("holder_count", [4, 6])
+def test_first_result_from_a_flipped_bit_is_applied_and_never_commits(tmp_path, holder_count):
+    """The shard's other holders wait, so the whole stage takes the wrong pieces."""
+
+    def run_body(run):
+        run.slow_down_passes()
+        run.wait_for_steady_state()
+        (victim, *others), (_, peer, *_) = run.client.get_status().stages[0].shards
+        run.wait_for_commits()  # The gates close between two steps.
+        with contextlib.ExitStack() as stack:
+            with run.hold_at_gate([victim, *others], "forward") as arrivals:
+                step = read_blocked_step(arrivals[0])
+                flip_weight(arrivals[0])
+                stack.enter_context(run.hold_at_gate(others, "backward", should_wait=False))
+            run.wait_until(lambda: run.get_recorded_step(peer) >= step, "the update from the wrong pieces")
+            assert run.recorder.head < step
+        run.wait_for_commits()
+        run.wait_for_incident("corruption", victim)
+        run.client.uncordon_workers([victim])
+        run.wait_for_steady_state()
+
+    run_fault_test(tmp_path, run_body, shard_count=2, holders_per_stage=holder_count, step_period_s=1.5)
