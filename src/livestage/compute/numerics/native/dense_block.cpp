@@ -5,7 +5,7 @@
 
 #include "fast_operators.h"
 #include "int8_matmul.h"
-#include "thread_pool.h"
+#include "matmul.h"
 
 // The numerics profile requires AVX2. Vectorization does not change the order of any sum.
 #define AVX2_TARGET __attribute__((target("avx2")))
@@ -13,7 +13,7 @@
 namespace livestage {
 namespace {
 
-constexpr int64_t MIN_ELEMENTS_PER_TASK = 1 << 13;
+constexpr int64_t MIN_ELEMENTS_PER_TASK = 1 << 13, NORM_COLUMNS_PER_TASK = 256;
 constexpr int64_t SUM_CHAIN_COUNT = 32;
 
 // Term i goes to chain i % SUM_CHAIN_COUNT, and the chains are added in order.
@@ -37,12 +37,12 @@ AVX2_TARGET void normalize_token(const DenseBlock& b, int64_t token, float* __re
   b.statistics[2 * token] = mean, b.statistics[2 * token + 1] = factor;
 }
 
-// Reads the gradient of the normalized values from `g.input`. Tokens are added in order.
-AVX2_TARGET void sum_norm_gradients(const DenseBlock& b, const DenseBlockGradients& g, int64_t start,
-                                    int64_t stop) {
+// `gradients` are those of the normalized values. Tokens are added in order.
+AVX2_TARGET void sum_norm_gradients(const DenseBlock& b, const DenseBlockGradients& g, const float* gradients,
+                                    int64_t start, int64_t stop) {
   float *weight_sums = g.norm_weight, *bias_sums = g.norm_bias;
   for (int64_t token = 0; token < b.token_count; ++token) {
-    const float *x = b.input + token * b.width, *gradient = g.input + token * b.width;
+    const float *x = b.input + token * b.width, *gradient = gradients + token * b.width;
     const float mean = b.statistics[2 * token], factor = b.statistics[2 * token + 1];
     for (int64_t i = start; i < stop; ++i) {
       weight_sums[i] += gradient[i] * ((x[i] - mean) * factor);
@@ -51,27 +51,30 @@ AVX2_TARGET void sum_norm_gradients(const DenseBlock& b, const DenseBlockGradien
   }
 }
 
-// Replaces the gradient of the normalized values in `g.input` with the block input's.
-AVX2_TARGET void compute_token_gradient(const DenseBlock& b, const DenseBlockGradients& g, int64_t token) {
+// Stores the gradient of the block's input. `gradients` are those of the normalized values.
+AVX2_TARGET void compute_token_gradient(const DenseBlock& b, const DenseBlockGradients& g,
+                                        const float* gradients, int64_t token) {
   const float *x = b.input + token * b.width, *weight = b.norm_weight, *residual = g.output + token * b.width;
-  float* gradient = g.input + token * b.width;
+  const float* gradient = gradients + token * b.width;
+  float* __restrict result = g.input + token * b.width;
   const float mean = b.statistics[2 * token], factor = b.statistics[2 * token + 1];
   const float offset = compute_mean(b.width, [=](int64_t i) { return gradient[i] * weight[i]; });
   const float slope =
       compute_mean(b.width, [=](int64_t i) { return gradient[i] * weight[i] * ((x[i] - mean) * factor); });
   for (int64_t i = 0; i < b.width; ++i)
-    gradient[i] = (gradient[i] * weight[i] - offset - (x[i] - mean) * factor * slope) * factor + residual[i];
+    result[i] = (gradient[i] * weight[i] - offset - (x[i] - mean) * factor * slope) * factor + residual[i];
 }
 
 template <typename Function>
-void run_for_each_token(const DenseBlock& b, Function function) {
-  run_ranges(b.token_count, divide_up(MIN_ELEMENTS_PER_TASK, b.width), [&](int64_t start, int64_t stop) {
+TaskList plan_for_each_token(const DenseBlock& b, Function function) {
+  const int64_t size = divide_up(MIN_ELEMENTS_PER_TASK, b.width);
+  return divide_range(b.token_count, size, [=](int64_t start, int64_t stop) {
     for (int64_t token = start; token < stop; ++token) function(token);
   });
 }
 
-// With `projected_gradient`, runs the backward kernel, and `attended` is a gradient too.
-void run_block_attention(const DenseBlock& b, float* attended, float* projected_gradient) {
+// With `projected_gradient`, plans the backward kernel, and `attended` is a gradient too.
+TaskList plan_block_attention(const DenseBlock& b, float* attended, float* projected_gradient) {
   const int64_t head_width = b.attention_width / b.head_count;
   const auto view_heads = [&](float* data, int64_t token_stride) {
     return HeadArray{data, b.length * token_stride, head_width, token_stride};
@@ -85,34 +88,68 @@ void run_block_attention(const DenseBlock& b, float* attended, float* projected_
         view_heads(projected_gradient + i * b.attention_width, 3 * b.attention_width);
   }
   attention.arrays[3] = view_heads(attended, b.attention_width);
-  run_attention(attention);
+  return plan_attention(attention);
 }
 
-thread_local ScratchBuffer gradient_buffer;
+// No two intermediate values share memory, because a repeated task may outlast its phase.
+thread_local ScratchBuffer operand_buffers[4], gradient_buffers[3];
+
+// Returns operand A for a product with `weight`.
+PackedMatrix reserve_operand(int buffer_index, const DenseBlock& b, const PackedMatrix& weight) {
+  PackedMatrix operand(b.token_count, weight.depth);
+  operand.data = operand_buffers[buffer_index].reserve<uint8_t>(operand.count_bytes());
+  return operand;
+}
 
 }  // namespace
 
 void compute_block_outputs(const DenseBlock& b, const DenseBlockOutputs& o) {
-  run_for_each_token(b, [&](int64_t token) { normalize_token(b, token, o.normalized + token * b.width); });
-  compute_int8_output(o.normalized, b.token_count, b.attention_input, nullptr, b.projected);
-  run_block_attention(b, o.attended, nullptr);
-  compute_int8_output(o.attended, b.token_count, b.attention_output, b.input, o.output, b.width);
-  compute_int8_output(o.normalized, b.token_count, b.feed_forward_input, nullptr, b.hidden);
-  run_gelu(b.hidden, nullptr, b.token_count * b.hidden_width, o.activated);
-  compute_int8_output(o.activated, b.token_count, b.feed_forward_output, o.output, o.output, b.width);
+  const auto compute_gelu = get_selected_form().int8.fast.compute_gelu;
+  const PackedMatrix normalized = reserve_operand(0, b, b.attention_input.matrix);
+  const PackedMatrix attended = reserve_operand(1, b, b.attention_output.matrix);
+  const PackedMatrix activated = reserve_operand(2, b, b.feed_forward_output.matrix);
+  const auto activate = [&](int64_t offset, int64_t count) {
+    compute_gelu(b.hidden + offset, nullptr, count, o.activated + offset);
+  };
+  run_phases({
+      {plan_for_each_token(b, [&](int64_t token) { normalize_token(b, token, o.normalized + token * b.width); })},
+      {plan_row_packing(o.normalized, nullptr, normalized)},
+      {plan_product({{normalized, b.attention_input.matrix}}, nullptr, 0, b.projected),
+       plan_product({{normalized, b.feed_forward_input.matrix}}, nullptr, 0, b.hidden)},
+      {plan_row_packing(o.activated, nullptr, activated, activate), plan_block_attention(b, o.attended, nullptr)},
+      {plan_row_packing(o.attended, nullptr, attended)},
+      {plan_product({{attended, b.attention_output.matrix}, {activated, b.feed_forward_output.matrix}}, b.input,
+                    b.width, o.output)},
+  });
 }
 
 void compute_block_gradients(const DenseBlock& b, const DenseBlockGradients& g) {
-  compute_int8_input_gradient(g.output, b.token_count, b.feed_forward_output, g.hidden);
-  run_gelu(b.hidden, g.hidden, b.token_count * b.hidden_width, g.hidden);
-  compute_int8_input_gradient(g.hidden, b.token_count, b.feed_forward_input, g.input);
-  float* attended_gradient = gradient_buffer.reserve<float>(b.token_count * b.attention_width);
-  compute_int8_input_gradient(g.output, b.token_count, b.attention_output, attended_gradient);
-  run_block_attention(b, attended_gradient, g.projected);
-  compute_int8_input_gradient(g.projected, b.token_count, b.attention_input, g.input, true);
-  run_ranges(b.width, std::max(CACHE_LINE_BYTES, MIN_ELEMENTS_PER_TASK / b.token_count),
-             [&](int64_t start, int64_t stop) { sum_norm_gradients(b, g, start, stop); });
-  run_for_each_token(b, [&](int64_t token) { compute_token_gradient(b, g, token); });
+  const auto compute_gelu = get_selected_form().int8.fast.compute_gelu;
+  const PackedMatrix attention_output = reserve_operand(0, b, b.attention_output.transposed);
+  const PackedMatrix feed_forward_output = reserve_operand(1, b, b.feed_forward_output.transposed);
+  const PackedMatrix hidden = reserve_operand(2, b, b.feed_forward_input.transposed);
+  const PackedMatrix projected = reserve_operand(3, b, b.attention_input.transposed);
+  float* activated = gradient_buffers[0].reserve<float>(b.token_count * b.hidden_width);
+  float* attended = gradient_buffers[1].reserve<float>(b.token_count * b.attention_width);
+  float* normalized = gradient_buffers[2].reserve<float>(b.token_count * b.width);
+  const auto differentiate_gelu = [&](int64_t offset, int64_t count) {
+    compute_gelu(b.hidden + offset, activated + offset, count, g.hidden + offset);
+  };
+  const auto get_scales = [](const PackedWeight& weight) { return weight.matrix.get_scales(0); };
+  run_phases({
+      {plan_row_packing(g.output, get_scales(b.attention_output), attention_output),
+       plan_row_packing(g.output, get_scales(b.feed_forward_output), feed_forward_output)},
+      {plan_product({{attention_output, b.attention_output.transposed}}, nullptr, 0, attended),
+       plan_product({{feed_forward_output, b.feed_forward_output.transposed}}, nullptr, 0, activated)},
+      {plan_row_packing(g.hidden, get_scales(b.feed_forward_input), hidden, differentiate_gelu),
+       plan_block_attention(b, attended, g.projected)},
+      {plan_row_packing(g.projected, get_scales(b.attention_input), projected)},
+      {plan_product({{hidden, b.feed_forward_input.transposed}, {projected, b.attention_input.transposed}},
+                    nullptr, 0, normalized)},
+      {divide_range(b.width, NORM_COLUMNS_PER_TASK,
+                    [&](int64_t start, int64_t stop) { sum_norm_gradients(b, g, normalized, start, stop); }),
+       plan_for_each_token(b, [&](int64_t token) { compute_token_gradient(b, g, normalized, token); })},
+  });
 }
 
 }  // namespace livestage

@@ -55,7 +55,7 @@ PyObject* compute_attention(PyObject*, PyObject* arguments) {
     const Py_ssize_t *strides = arrays[i].strides, size = sizeof(float);
     attention.arrays[i] = {arrays[i].get_floats(), strides[0] / size, strides[1] / size, strides[2] / size};
   }
-  return run_without_gil([&] { run_attention(attention); });
+  return run_without_gil([&] { run_phases({{plan_attention(attention)}}); });
 }
 
 PyObject* compute_dense_block(PyObject*, PyObject* arguments) {

@@ -31,12 +31,12 @@ void run_gelu(const float* inputs, const float* gradients, int64_t count, float*
   });
 }
 
-void run_attention(const Attention& a) {
+TaskList plan_attention(const Attention& a) {
   const FastKernels& kernels = get_selected_form().int8.fast;
   const bool is_backward = a.arrays[FORWARD_ARRAY_COUNT].data != nullptr;
   const auto kernel = is_backward ? kernels.compute_attention_gradients : kernels.compute_attention;
-  const int64_t min_count = divide_up(MIN_QUERY_ELEMENTS_PER_TASK, a.length * a.width);
-  run_ranges(a.row_count * a.head_count, min_count, [&](int64_t start, int64_t stop) {
+  const int64_t size = divide_up(MIN_QUERY_ELEMENTS_PER_TASK, a.length * a.width);
+  return divide_range(a.row_count * a.head_count, size, [=](int64_t start, int64_t stop) {
     for (int64_t index = start; index < stop; ++index) {
       HeadMatrix m[BACKWARD_ARRAY_COUNT];
       for (int i = 0; i < BACKWARD_ARRAY_COUNT; ++i) m[i] = select_head(a, a.arrays[i], index);

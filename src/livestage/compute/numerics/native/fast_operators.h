@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "task_phases.h"
+
 namespace livestage {
 
 constexpr int64_t MAX_ATTENTION_LENGTH = 64, MAX_HEAD_WIDTH = 128, HEAD_WIDTH_MULTIPLE = 16;
@@ -46,8 +48,10 @@ struct Attention {
   HeadArray arrays[BACKWARD_ARRAY_COUNT] = {};
 };
 
-// These call the selected form's kernels on the thread pool.
+// Calls the selected form's kernel on the thread pool.
 void run_gelu(const float* inputs, const float* gradients, int64_t count, float* results);
-void run_attention(const Attention& attention);
+
+// Returns repeatable tasks that call the selected form's forward or backward kernel.
+TaskList plan_attention(const Attention& attention);
 
 }  // namespace livestage

@@ -18,13 +18,22 @@ constexpr float ZEROS[TILE_COLUMNS] = {};
 
 thread_local ScratchBuffer operand_buffer;
 
-// C = A B^T + addend. The addend is null, one row with a stride of 0, or C itself.
-struct Int8Product {
-  const PackedMatrix &a, &b;
-  const float* addend;
-  int64_t addend_row_stride;
-  float* c;
-  int64_t c_row_stride = b.row_count;
+// The part of C that one task computes: up to TILE_COLUMNS columns from `column` on.
+struct Region {
+  int64_t first_row, stop_row, column;
+};
+
+// Starts at a region's first element.
+template <typename T>
+struct RegionView {
+  T* data;
+  int64_t row_stride;
+};
+
+// The TILE_COLUMNS rows of B from `column` on, in one block.
+struct OperandPart {
+  const PackedMatrix& matrix;
+  int64_t block, column;
 };
 
 // Runs a tile of which only `height` rows and `width` columns are inside C.
@@ -41,80 +50,97 @@ void multiply_partial_tile(const Int8Tile& tile, int64_t height, int64_t width) 
     std::copy_n(values + i * TILE_COLUMNS, width, tile.c + i * tile.c_row_stride);
 }
 
-// Adds one block's terms to the TILE_COLUMNS columns from `column` on, in the rows of one strip.
-void multiply_block(const Int8Product& p, int64_t first_row, int64_t stop_row, int64_t column,
-                    int64_t block) {
+// Stores in `c` the sum of `addend` and one block's terms, and prefetches `next`.
+void multiply_block(const Int8Term& p, const Region& region, int64_t block, RegionView<const float> addend,
+                    RegionView<float> c, const OperandPart& next) {
   const auto multiply_tile = get_selected_form().int8.multiply_tile;
-  const int64_t column_count = p.b.row_count, width = std::min(TILE_COLUMNS, column_count - column);
+  const int64_t height = region.stop_row - region.first_row;
+  const int64_t width = std::min(TILE_COLUMNS, p.b.row_count - region.column);
   Int8Tile tile;
   tile.group_count = p.b.get_padded_depth(block) / GROUP_DEPTH;
   tile.panel_count = divide_up(width, PANEL_ROWS);
-  tile.b = p.b.get_panel(block, column / PANEL_ROWS);
-  tile.b_scales = p.b.get_scales(block) + column;
-  tile.c_row_stride = p.c_row_stride;
-  tile.is_b_read_once = stop_row - first_row == p.a.row_count && p.b.count_bytes() >= MIN_STREAMED_BYTES;
-  const float* addend = block > 0 ? p.c : p.addend;
-  tile.addend_row_stride = block > 0 ? p.c_row_stride : p.addend_row_stride;
+  tile.b = p.b.get_panel(block, region.column / PANEL_ROWS);
+  tile.b_scales = p.b.get_scales(block) + region.column;
+  tile.addend_row_stride = addend.row_stride;
+  tile.c_row_stride = c.row_stride;
+  tile.is_b_read_once = height == p.a.row_count && p.b.count_bytes() >= MIN_STREAMED_BYTES;
 
-  const int64_t next_block = (block + 1) % p.b.block_count;
-  const int64_t next_column = next_block > 0 ? column : (column + width) % column_count;
-  const int64_t prefetch_count = divide_up(stop_row - first_row, INT8_TILE_ROWS) * 2 * tile.group_count;
-  tile.prefetch_address = reinterpret_cast<uintptr_t>(p.b.get_panel(next_block, next_column / PANEL_ROWS));
-  tile.prefetch_step_bytes =
-      std::min(CACHE_LINE_BYTES, divide_up(TILE_COLUMNS * p.b.get_padded_depth(next_block), prefetch_count));
+  const int64_t prefetch_count = divide_up(height, INT8_TILE_ROWS) * 2 * tile.group_count;
+  const int64_t next_bytes = TILE_COLUMNS * next.matrix.get_padded_depth(next.block);
+  tile.prefetch_address =
+      reinterpret_cast<uintptr_t>(next.matrix.get_panel(next.block, next.column / PANEL_ROWS));
+  tile.prefetch_step_bytes = std::min(CACHE_LINE_BYTES, divide_up(next_bytes, prefetch_count));
   for (int64_t j = 0; j < TILE_COLUMNS; j += PANEL_ROWS)
-    __builtin_prefetch(p.b.get_scales(next_block) + next_column + j);
+    __builtin_prefetch(next.matrix.get_scales(next.block) + next.column + j);
 
-  for (int64_t row = first_row; row < stop_row; row += INT8_TILE_ROWS) {
+  for (int64_t i = 0, row = region.first_row; i < height; i += INT8_TILE_ROWS, row += INT8_TILE_ROWS) {
     tile.a = p.a.get_panel(block, row / PANEL_ROWS) + row % PANEL_ROWS * GROUP_DEPTH;
     tile.a_scales = p.a.get_scales(block) + row;
     tile.a_sums = p.a.get_sums(block) + row;
-    tile.addend = addend == nullptr ? ZEROS : addend + row * tile.addend_row_stride + column;
-    tile.c = p.c + row * p.c_row_stride + column;
-    if (row + INT8_TILE_ROWS <= stop_row && width % PANEL_ROWS == 0) {
+    tile.addend = addend.data + i * addend.row_stride;
+    tile.c = c.data + i * c.row_stride;
+    if (i + INT8_TILE_ROWS <= height && width % PANEL_ROWS == 0) {
       multiply_tile(tile);
     } else {
-      multiply_partial_tile(tile, std::min(INT8_TILE_ROWS, stop_row - row), width);
+      multiply_partial_tile(tile, std::min(INT8_TILE_ROWS, height - i), width);
     }
     tile.prefetch_address += 2 * tile.group_count * tile.prefetch_step_bytes;
   }
 }
 
-void multiply_packed(const Int8Product& p) {
-  const int64_t max_height =
-      std::clamp(PACKED_BLOCK_BYTES / p.a.padded_depth, MIN_STRIP_ROWS, MAX_STRIP_ROWS);
-  const int64_t height = choose_block_size(p.a.padded_row_count, max_height, PANEL_ROWS);
-  const int64_t tiles_per_row = divide_up(p.b.row_count, TILE_COLUMNS);
-  const int64_t min_count = divide_up(MIN_MULTIPLY_ADDS_PER_TASK, height * TILE_COLUMNS * p.a.padded_depth);
-  run_ranges(divide_up(p.a.row_count, height) * tiles_per_row, min_count, [&](int64_t start, int64_t stop) {
-    for (int64_t index = start; index < stop; ++index) {
-      const int64_t row = index / tiles_per_row * height, column = index % tiles_per_row * TILE_COLUMNS;
-      for (int64_t block = 0; block < p.a.block_count; ++block) {
-        multiply_block(p, row, std::min(row + height, p.a.row_count), column, block);
-      }
+// Partial sums stay on the stack, so `c` gets only final values.
+void multiply_region(const std::vector<Int8Term>& terms, const Region& region, RegionView<const float> addend,
+                     RegionView<float> c) {
+  alignas(CACHE_LINE_BYTES) float sums[(MAX_STRIP_ROWS + PANEL_ROWS) * TILE_COLUMNS];
+  const int64_t next_column = region.column + TILE_COLUMNS;
+  const OperandPart next_region{terms[0].b, 0, next_column < terms[0].b.row_count ? next_column : 0};
+  for (const Int8Term& term : terms) {
+    for (int64_t block = 0; block < term.b.block_count; ++block) {
+      const bool ends_term = block + 1 == term.b.block_count;
+      if (ends_term && &term == &terms.back()) return multiply_block(term, region, block, addend, c, next_region);
+      const OperandPart next{(&term)[ends_term].b, ends_term ? 0 : block + 1, region.column};
+      multiply_block(term, region, block, addend, {sums, TILE_COLUMNS}, next);
+      addend = {sums, TILE_COLUMNS};
     }
-  });
+  }
 }
 
 void multiply_rows(const float* rows, int64_t row_count, const float* factors, const PackedMatrix& b,
-                   const float* addend, int64_t addend_row_stride, float* c) {
+                   const float* bias, float* c) {
   PackedMatrix a(row_count, b.depth);
   a.data = operand_buffer.reserve<uint8_t>(a.count_bytes());
-  pack_rows(rows, factors, a);
-  multiply_packed({a, b, addend, addend_row_stride, c});
+  run_phases({{plan_row_packing(rows, factors, a)}, {plan_product({{a, b}}, bias, 0, c)}});
 }
 
 }  // namespace
 
+TaskList plan_product(std::vector<Int8Term> terms, const float* addend, int64_t addend_row_stride, float* c) {
+  const int64_t row_count = terms[0].a.row_count, column_count = terms[0].b.row_count;
+  int64_t depth = 0;
+  for (const Int8Term& term : terms) depth += term.a.padded_depth;
+  const int64_t max_height = std::clamp(PACKED_BLOCK_BYTES / depth, MIN_STRIP_ROWS, MAX_STRIP_ROWS);
+  const int64_t height = choose_block_size(terms[0].a.padded_row_count, max_height, PANEL_ROWS);
+  const int64_t regions_per_strip = divide_up(column_count, TILE_COLUMNS);
+  const int64_t size = divide_up(MIN_MULTIPLY_ADDS_PER_TASK, height * TILE_COLUMNS * depth);
+  return divide_range(divide_up(row_count, height) * regions_per_strip, size, [=](int64_t start, int64_t stop) {
+    for (int64_t index = start; index < stop; ++index) {
+      const int64_t row = index / regions_per_strip * height, column = index % regions_per_strip * TILE_COLUMNS;
+      const float* first_addend = addend == nullptr ? ZEROS : addend + row * addend_row_stride + column;
+      multiply_region(terms, {row, std::min(row + height, row_count), column},
+                      {first_addend, addend == nullptr ? 0 : addend_row_stride},
+                      {c + row * column_count + column, column_count});
+    }
+  });
+}
+
 void compute_int8_output(const float* inputs, int64_t row_count, const PackedWeight& weight,
-                         const float* addend, float* outputs, int64_t addend_row_stride) {
-  multiply_rows(inputs, row_count, nullptr, weight.matrix, addend, addend_row_stride, outputs);
+                         const float* bias, float* outputs) {
+  multiply_rows(inputs, row_count, nullptr, weight.matrix, bias, outputs);
 }
 
 void compute_int8_input_gradient(const float* output_gradients, int64_t row_count, const PackedWeight& weight,
-                                 float* input_gradients, bool accumulate) {
-  multiply_rows(output_gradients, row_count, weight.matrix.get_scales(0), weight.transposed,
-                accumulate ? input_gradients : nullptr, accumulate ? weight.matrix.depth : 0,
+                                 float* input_gradients) {
+  multiply_rows(output_gradients, row_count, weight.matrix.get_scales(0), weight.transposed, nullptr,
                 input_gradients);
 }
 
@@ -130,7 +156,7 @@ WeightGradient::WeightGradient(const RowList& output_gradients, const RowList& i
 }
 
 void WeightGradient::write_values(bool accumulate, float* target) const {
-  multiply_packed({a_, b_, accumulate ? target : nullptr, accumulate ? column_count : 0, target});
+  run_phases({{plan_product({{a_, b_}}, accumulate ? target : nullptr, column_count, target)}});
 }
 
 void WeightGradient::encode_values(const GradientRange& range, int64_t start, int shard,
@@ -145,16 +171,14 @@ void WeightGradient::encode_values(const GradientRange& range, int64_t start, in
   const int64_t stop_row = std::min(row_count, round_up(divide_up(stop, column_count), INT8_TILE_ROWS));
   const int64_t height = choose_block_size(stop_row - first_row, MAX_HEIGHT, INT8_TILE_ROWS);
   const int64_t strip_count = divide_up(stop_row - first_row, height);
+  const std::vector<Int8Term> terms{{a_, b_}};
   run_tasks(strip_count * divide_up(column_count, WIDTH), [&](int task) {
     const IeeeModeGuard guard;
     const int64_t top = first_row + task % strip_count * height, bottom = std::min(stop_row, top + height);
     const int64_t left = task / strip_count * WIDTH, right = std::min(column_count, left + WIDTH);
     float* origin = operand_buffer.reserve<float>(height * STRIDE) - (top * STRIDE + left);
-    for (int64_t column = left; column < right; column += TILE_COLUMNS) {
-      for (int64_t block = 0; block < a_.block_count; ++block) {
-        multiply_block({a_, b_, nullptr, 0, origin, STRIDE}, top, bottom, column, block);
-      }
-    }
+    for (int64_t column = left; column < right; column += TILE_COLUMNS)
+      multiply_region(terms, {top, bottom, column}, {ZEROS, 0}, {origin + top * STRIDE + column, STRIDE});
     for (int64_t row = top; row < bottom; ++row) {
       const int64_t row_start = row * column_count, first = std::max(start, row_start + left);
       const int64_t count = std::min(stop, row_start + right) - first;

@@ -10,13 +10,22 @@
 
 namespace livestage {
 
-// outputs = inputs weight^T + addend, for `row_count` rows. `addend` may be null, a bias, or `outputs`.
-void compute_int8_output(const float* inputs, int64_t row_count, const PackedWeight& weight,
-                         const float* addend, float* outputs, int64_t addend_row_stride = 0);
+// The product A B^T.
+struct Int8Term {
+  const PackedMatrix &a, &b;
+};
 
-// input_gradients = output_gradients weight, for `row_count` rows. `accumulate` adds the product instead.
+// Returns tasks that store in `c` the sum of `addend` and of `terms`, in that order. `addend` is null, one
+// row with a stride of 0, or a matrix. The tasks are repeatable unless it is `c`.
+TaskList plan_product(std::vector<Int8Term> terms, const float* addend, int64_t addend_row_stride, float* c);
+
+// outputs = inputs weight^T + bias, for `row_count` rows. `bias` may be null.
+void compute_int8_output(const float* inputs, int64_t row_count, const PackedWeight& weight,
+                         const float* bias, float* outputs);
+
+// input_gradients = output_gradients weight, for `row_count` rows.
 void compute_int8_input_gradient(const float* output_gradients, int64_t row_count, const PackedWeight& weight,
-                                 float* input_gradients, bool accumulate = false);
+                                 float* input_gradients);
 
 // The rows of a matrix, which need not be adjacent.
 struct RowList {

@@ -80,8 +80,13 @@ void interleave_columns(const uint8_t* source, int64_t stride, int64_t depth_ind
   }
 }
 
-void pack_row_panel(const float* values, const float* factors, int64_t block, int64_t panel,
-                    const PackedMatrix& target) {
+__attribute__((target("avx2"))) void multiply_elements(const float* values, const float* factors,
+                                                       int64_t count, float* __restrict products) {
+  for (int64_t k = 0; k < count; ++k) products[k] = values[k] * factors[k];
+}
+
+void pack_row_panel(const float* values, const float* factors, const ValueWriter& write_values, int64_t block,
+                    int64_t panel, const PackedMatrix& target) {
   const Int8Kernels& kernels = get_selected_form().int8;
   const int64_t depth = target.get_depth(block), padded_depth = target.get_padded_depth(block);
   alignas(CACHE_LINE_BYTES) uint8_t integers[PANEL_ROWS][BLOCK_DEPTH];
@@ -89,8 +94,9 @@ void pack_row_panel(const float* values, const float* factors, int64_t block, in
   for (int64_t i = 0, row = panel * PANEL_ROWS; i < PANEL_ROWS; ++i, ++row) {
     const int64_t count = row < target.row_count ? depth : 0;
     const float* source = count > 0 ? values + row * target.depth + block * BLOCK_DEPTH : nullptr;
+    if (count > 0 && write_values) write_values(source - values, count);
     if (factors != nullptr) {
-      for (int64_t k = 0; k < count; ++k) products[k] = source[k] * factors[block * BLOCK_DEPTH + k];
+      multiply_elements(source, factors + block * BLOCK_DEPTH, count, products);
       source = products;
     }
     const Scaling scaling = compute_scaling(kernels.find_max_magnitude(source, count));
@@ -162,11 +168,13 @@ void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& t
   _mm_sfence();
 }
 
-void pack_rows(const float* values, const float* factors, const PackedMatrix& target) {
-  const int64_t min_count = divide_up(MIN_ELEMENTS_PER_TASK, PANEL_ROWS * target.get_depth(0));
-  run_ranges(target.panel_count * target.block_count, min_count, [&](int64_t start, int64_t stop) {
+TaskList plan_row_packing(const float* values, const float* factors, const PackedMatrix& target,
+                          ValueWriter write_values) {
+  const int64_t size = divide_up(MIN_ELEMENTS_PER_TASK, PANEL_ROWS * target.get_depth(0));
+  return divide_range(target.panel_count * target.block_count, size, [=](int64_t start, int64_t stop) {
     for (int64_t index = start; index < stop; ++index) {
-      pack_row_panel(values, factors, index % target.block_count, index / target.block_count, target);
+      pack_row_panel(values, factors, write_values, index % target.block_count, index / target.block_count,
+                     target);
     }
   });
 }

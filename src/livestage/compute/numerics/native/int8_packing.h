@@ -10,6 +10,7 @@
 
 #include "blocking.h"
 #include "int8_kernels.h"
+#include "task_phases.h"
 
 namespace livestage {
 
@@ -59,9 +60,14 @@ struct PackedWeight {
 // Quantizes one panel of a weight. `values` has the rows of that panel.
 void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& target);
 
-// Quantizes contiguous rows as operand A, with a scale for each row and block. Each row is first multiplied
-// elementwise by `factors`, unless that is null.
-void pack_rows(const float* values, const float* factors, const PackedMatrix& target);
+// Stores `count` values of a matrix, from the element at `offset` on.
+using ValueWriter = std::function<void(int64_t offset, int64_t count)>;
+
+// Returns repeatable tasks that quantize contiguous rows as operand A, with a scale for each row and block.
+// Each row is first multiplied elementwise by `factors`, unless that is null. `write_values`, unless it is
+// empty, produces each part of `values` just before it is read.
+TaskList plan_row_packing(const float* values, const float* factors, const PackedMatrix& target,
+                          ValueWriter write_values = {});
 
 // Quantizes the transpose of `rows`, with a scale for each column and block, and adds `offset` to the
 // integers. Unless `column_sums` is null, it gets each column's float32 sum: in row order, and then in block
