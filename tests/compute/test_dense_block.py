@@ -1,6 +1,8 @@
 """The forecaster's fused block against its separate operators."""
 
+import contextlib
 import itertools
+import os
 
 import pytest
 import torch
@@ -82,3 +84,26 @@ def test_bits_depend_on_neither_form_nor_core_count():
             pipeline.run_step(batch)
         results.add(pipeline.results)
     assert len(results) == 1
+
+
+def test_preempted_threads_change_no_bits():
+    """Eight threads on one CPU repeat each other's tasks, and finish theirs during later passes."""
+    options = LARGE_OPTIONS | {"width": 1088, "batch_rows": 16}
+    results, cpus = set(), os.sched_getaffinity(0)
+    try:
+        for core_count in 1, 8:
+            activate_profile(core_count)
+            pipeline, batches = create_pipeline(options)
+            for batch in itertools.islice(batches, 6):
+                pipeline.run_step(batch)
+                set_process_affinity({min(cpus)})
+            results.add(pipeline.results)
+    finally:
+        set_process_affinity(cpus)
+    assert len(results) == 1
+
+
+def set_process_affinity(cpus):
+    for thread_id in os.listdir("/proc/self/task"):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread_id), cpus)

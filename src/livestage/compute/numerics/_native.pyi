@@ -79,13 +79,15 @@ def compute_dense_block(
     hidden_width: int,
     head_count: int,
     epsilon: float,
+    owner: object,
     /,
 ) -> None:
     """Run a pass of a block whose input has `shape`.
 
     `arrays` are those of `DenseBlock` in `native/dense_block.h`, followed by those of `DenseBlockOutputs`
     for a forward pass, or of `DenseBlockGradients` for a backward pass. Each is an address and a byte count,
-    because NumPy's code is not in the caches.
+    because NumPy's code is not in the caches. `owner` must keep them allocated. A preempted thread may store
+    the results again after the call, so only the normalization's arrays may be written to afterwards.
     """
 
 def count_int8_weight_bytes(shape: tuple[int, int], /) -> int:

@@ -60,22 +60,26 @@ class FusedBlock:
             if parameter.grad is None:
                 parameter.grad = torch.zeros_like(parameter)
         norm_gradients = [parameter.grad for parameter in self._norm_parameters]
-        self._run_kernel([*intermediates, output, projected, hidden, input, *norm_gradients])
+        self._run_kernel([*intermediates, output, projected, hidden, input], norm_gradients)
         operands = (normalized, projected), (attended, output), (normalized, hidden), (activated, output)
         for layer, (layer_input, gradient) in zip(self._layers, operands, strict=True):
             layer.inputs.append(layer_input)
             layer.output_gradients.append(gradient)
         return input
 
-    def _run_kernel(self, tensors: list[Tensor]) -> None:
+    def _run_kernel(self, tensors: list[Tensor], norm_gradients: Sequence[Tensor] = ()) -> None:
         weights = [
             cache.quantize_weight(layer.weight).native_arguments[1]
             for layer in self._layers
             if (cache := layer.mode.quantized_weights) is not None
         ]
-        arrays = [(tensor.data_ptr(), tensor.nbytes) for tensor in (*self._norm_parameters, *tensors)]
+        arrays = [
+            (item.data_ptr(), item.nbytes) for item in (*self._norm_parameters, *tensors, *norm_gradients)
+        ]
         sizes = self._attention_width, self._hidden_width, self._head_count
-        _native.compute_dense_block(weights, arrays, tensors[0].shape, *sizes, self._epsilon)
+        # A tensor would keep its autograd graph alive, and with it the image.
+        owner = [tensor.untyped_storage() for tensor in tensors]
+        _native.compute_dense_block(weights, arrays, tensors[0].shape, *sizes, self._epsilon, owner)
 
 
 def fuse_dense_blocks(module: nn.Module, deferred_layers: Iterable[DeferredLinear]) -> list[FusedBlock]:

@@ -9,7 +9,7 @@ namespace livestage {
 struct DenseBlock {
   int64_t row_count, length, head_count;
   float epsilon;
-  const PackedWeight &attention_input, &attention_output, &feed_forward_input, &feed_forward_output;
+  PackedWeight attention_input, attention_output, feed_forward_input, feed_forward_output;
   const float *norm_weight, *norm_bias, *input;
   // The forward pass writes these, and the backward pass reads them.
   float* statistics;  // Each token's mean and reciprocal standard deviation.
@@ -25,12 +25,17 @@ struct DenseBlockOutputs {
   float *normalized, *attended, *activated, *output;
 };
 
+struct NormGradients {
+  float *weight, *bias;
+};
+
 struct DenseBlockGradients {
   const float* output;
   float *projected, *hidden, *input;
-  float *norm_weight, *norm_bias;  // The pass adds to these.
+  NormGradients norm;  // The pass adds to these.
 };
 
+// Both leave detached tasks, which use all arrays but the normalization's parameters and their gradients.
 void compute_block_outputs(const DenseBlock& block, const DenseBlockOutputs& outputs);
 void compute_block_gradients(const DenseBlock& block, const DenseBlockGradients& gradients);
 

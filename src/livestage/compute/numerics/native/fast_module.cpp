@@ -61,12 +61,12 @@ PyObject* compute_attention(PyObject*, PyObject* arguments) {
 PyObject* compute_dense_block(PyObject*, PyObject* arguments) {
   constexpr int FORWARD_COUNT = 11, BACKWARD_COUNT = 13;
   Buffer packed[4];
-  PyObject* list;
+  PyObject *list, *owner;
   Py_ssize_t width, attention_width, hidden_width, row_count, length, head_count;
   float epsilon;
-  if (!PyArg_ParseTuple(arguments, "(y*y*y*y*)O!(nnn)nnnf", packed, packed + 1, packed + 2, packed + 3,
+  if (!PyArg_ParseTuple(arguments, "(y*y*y*y*)O!(nnn)nnnfO", packed, packed + 1, packed + 2, packed + 3,
                         &PyList_Type, &list, &row_count, &length, &width, &attention_width, &hidden_width,
-                        &head_count, &epsilon)) {
+                        &head_count, &epsilon, &owner)) {
     return nullptr;
   }
   if (std::min({row_count, width, hidden_width, head_count}) < 1 || attention_width % head_count != 0 ||
@@ -105,13 +105,17 @@ PyObject* compute_dense_block(PyObject*, PyObject* arguments) {
   if (array_count == FORWARD_COUNT) {
     const DenseBlockOutputs outputs{take_rows("normalized", width), take_rows("attended", attention_width),
                                     take_rows("activated", hidden_width), take_rows("output", width)};
-    return PyErr_Occurred() ? nullptr : run_without_gil([&] { compute_block_outputs(block, outputs); });
+    if (PyErr_Occurred()) return nullptr;
+    return run_with_detached_tasks(arguments, [&] { compute_block_outputs(block, outputs); });
   }
   const DenseBlockGradients gradients{
-      take_rows("output_gradient", width),        take_rows("projected_gradient", 3 * attention_width),
-      take_rows("hidden_gradient", hidden_width), take_rows("input_gradient", width),
-      take_array("norm_weight_gradient", width),  take_array("norm_bias_gradient", width)};
-  return PyErr_Occurred() ? nullptr : run_without_gil([&] { compute_block_gradients(block, gradients); });
+      take_rows("output_gradient", width),
+      take_rows("projected_gradient", 3 * attention_width),
+      take_rows("hidden_gradient", hidden_width),
+      take_rows("input_gradient", width),
+      {take_array("norm_weight_gradient", width), take_array("norm_bias_gradient", width)}};
+  if (PyErr_Occurred()) return nullptr;
+  return run_with_detached_tasks(arguments, [&] { compute_block_gradients(block, gradients); });
 }
 
 PyObject* wake_pool_threads(PyObject*, PyObject*) {

@@ -91,13 +91,14 @@ void multiply_block(const Int8Term& p, const Region& region, int64_t block, Regi
 // Partial sums stay on the stack, so `c` gets only final values.
 void multiply_region(const std::vector<Int8Term>& terms, const Region& region, RegionView<const float> addend,
                      RegionView<float> c) {
-  alignas(CACHE_LINE_BYTES) float sums[(MAX_STRIP_ROWS + PANEL_ROWS) * TILE_COLUMNS];
+  alignas(CACHE_LINE_BYTES) float sums[MAX_STRIP_ROWS * TILE_COLUMNS];
   const int64_t next_column = region.column + TILE_COLUMNS;
   const OperandPart next_region{terms[0].b, 0, next_column < terms[0].b.row_count ? next_column : 0};
   for (const Int8Term& term : terms) {
     for (int64_t block = 0; block < term.b.block_count; ++block) {
       const bool ends_term = block + 1 == term.b.block_count;
-      if (ends_term && &term == &terms.back()) return multiply_block(term, region, block, addend, c, next_region);
+      if (ends_term && &term == &terms.back())
+        return multiply_block(term, region, block, addend, c, next_region);
       const OperandPart next{(&term)[ends_term].b, ends_term ? 0 : block + 1, region.column};
       multiply_block(term, region, block, addend, {sums, TILE_COLUMNS}, next);
       addend = {sums, TILE_COLUMNS};
@@ -122,15 +123,17 @@ TaskList plan_product(std::vector<Int8Term> terms, const float* addend, int64_t 
   const int64_t height = choose_block_size(terms[0].a.padded_row_count, max_height, PANEL_ROWS);
   const int64_t regions_per_strip = divide_up(column_count, TILE_COLUMNS);
   const int64_t size = divide_up(MIN_MULTIPLY_ADDS_PER_TASK, height * TILE_COLUMNS * depth);
-  return divide_range(divide_up(row_count, height) * regions_per_strip, size, [=](int64_t start, int64_t stop) {
-    for (int64_t index = start; index < stop; ++index) {
-      const int64_t row = index / regions_per_strip * height, column = index % regions_per_strip * TILE_COLUMNS;
-      const float* first_addend = addend == nullptr ? ZEROS : addend + row * addend_row_stride + column;
-      multiply_region(terms, {row, std::min(row + height, row_count), column},
-                      {first_addend, addend == nullptr ? 0 : addend_row_stride},
-                      {c + row * column_count + column, column_count});
-    }
-  });
+  return divide_range(
+      divide_up(row_count, height) * regions_per_strip, size, [=](int64_t start, int64_t stop) {
+        for (int64_t index = start; index < stop; ++index) {
+          const int64_t row = index / regions_per_strip * height,
+                        column = index % regions_per_strip * TILE_COLUMNS;
+          const float* first_addend = addend == nullptr ? ZEROS : addend + row * addend_row_stride + column;
+          multiply_region(terms, {row, std::min(row + height, row_count), column},
+                          {first_addend, addend == nullptr ? 0 : addend_row_stride},
+                          {c + row * column_count + column, column_count});
+        }
+      });
 }
 
 void compute_int8_output(const float* inputs, int64_t row_count, const PackedWeight& weight,
@@ -172,8 +175,7 @@ void WeightGradient::encode_values(const GradientRange& range, int64_t start, in
   const int64_t height = choose_block_size(stop_row - first_row, MAX_HEIGHT, INT8_TILE_ROWS);
   const int64_t strip_count = divide_up(stop_row - first_row, height);
   const std::vector<Int8Term> terms{{a_, b_}};
-  run_tasks(strip_count * divide_up(column_count, WIDTH), [&](int task) {
-    const IeeeModeGuard guard;
+  const auto encode_part = [=](int64_t task) {
     const int64_t top = first_row + task % strip_count * height, bottom = std::min(stop_row, top + height);
     const int64_t left = task / strip_count * WIDTH, right = std::min(column_count, left + WIDTH);
     float* origin = operand_buffer.reserve<float>(height * STRIDE) - (top * STRIDE + left);
@@ -187,7 +189,8 @@ void WeightGradient::encode_values(const GradientRange& range, int64_t start, in
                            origin + row * STRIDE + first - row_start, shard,
                            output + get_encoded_size(range.bits, first - start));
     }
-  });
+  };
+  run_detached_phases({{{strip_count * divide_up(column_count, WIDTH), encode_part}}}, nullptr);
 }
 
 }  // namespace livestage

@@ -12,7 +12,7 @@ namespace livestage {
 
 // The product A B^T.
 struct Int8Term {
-  const PackedMatrix &a, &b;
+  PackedMatrix a, b;
 };
 
 // Returns tasks that store in `c` the sum of `addend` and of `terms`, in that order. `addend` is null, one
@@ -43,7 +43,7 @@ class WeightGradient {
   void write_values(bool accumulate, float* target) const;
 
   // Like `encode_gradient` on the product's elements from `start` on, which never leave the cache. Rows and
-  // `range` must consist of whole codec blocks.
+  // `range` must consist of whole codec blocks. Detached tasks may use this object and `output`.
   void encode_values(const GradientRange& range, int64_t start, int shard, uint8_t* output) const;
 
   const int64_t row_count, column_count;

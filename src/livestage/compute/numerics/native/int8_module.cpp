@@ -142,7 +142,7 @@ PyObject* encode_weight_gradient(PyObject*, PyObject* arguments) {
     return PyErr_Format(PyExc_ValueError, "shard=%d, start=%ld or element_count=%ld is invalid for %ld x %ld",
                         shard, start, count, gradient->row_count, column_count);
   }
-  return run_without_gil([&] { gradient->encode_values(range, start, shard, output.get_bytes()); });
+  return run_with_detached_tasks(arguments, [&] { gradient->encode_values(range, start, shard, output.get_bytes()); });
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 #include "codec.h"
 #include "int8_packing.h"
+#include "thread_pool.h"
 
 namespace livestage {
 
@@ -70,6 +71,20 @@ inline PyObject* run_without_gil(const std::function<void()>& function) {
   }
   PyEval_RestoreThread(state);
   Py_RETURN_NONE;
+}
+
+// Like `run_without_gil`, for a `function` that leaves detached tasks. `owner` keeps their memory allocated,
+// and is released by the first such call that finds none left.
+inline PyObject* run_with_detached_tasks(PyObject* owner, const std::function<void()>& function) {
+  static PyObject* const owners = PyList_New(0);
+  if (owners == nullptr) return PyErr_NoMemory();
+  if (!has_detached_tasks()) PyList_SetSlice(owners, 0, PyList_Size(owners), nullptr);
+  PyObject* result = run_without_gil(function);
+  if (has_detached_tasks() && PyList_Append(owners, owner) != 0) {
+    run_tasks(0, {});
+    Py_CLEAR(result);
+  }
+  return result;
 }
 
 }  // namespace livestage

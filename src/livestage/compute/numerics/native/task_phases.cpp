@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
-#include <deque>
+#include <list>
 
 #include "blocking.h"
 #include "thread_pool.h"
@@ -16,11 +16,13 @@ constexpr int64_t UNCLAIMED = 0, COMPLETED = INT64_MAX;
 // A thread repeats a task that has taken twice as long as the fastest one of its list, plus this margin.
 constexpr int64_t TIMEOUT_MARGIN_NS = 50'000;
 
-int64_t read_clock_ns() { return std::chrono::steady_clock::now().time_since_epoch() / std::chrono::nanoseconds(1); }
+int64_t read_clock_ns() {
+  return std::chrono::steady_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
+}
 
 class ListRun {
  public:
-  explicit ListRun(const TaskList& tasks) : tasks_(tasks), states_(tasks.count) {}
+  explicit ListRun(TaskList tasks) : tasks_(std::move(tasks)), states_(tasks_.count) {}
 
   // Each thread runs consecutive tasks for as long as it can, because a task may prefetch for the next.
   void run_unclaimed_tasks(int thread_index, int thread_count) {
@@ -63,9 +65,37 @@ class ListRun {
     return middle;
   }
 
-  const TaskList& tasks_;
+  const TaskList tasks_;
   std::vector<std::atomic<int64_t>> states_;
   std::atomic<int64_t> completed_count_{0}, min_duration_ns_{0};
+};
+
+class PhaseRun {
+ public:
+  PhaseRun(std::vector<Phase> phases, std::shared_ptr<const void> owner)
+      : phases_(phases.size()), owner_(std::move(owner)) {
+    for (size_t index = 0; index < phases.size(); ++index) {
+      for (TaskList& tasks : phases[index]) {
+        thread_count = std::min<int64_t>(std::max<int64_t>(tasks.count, thread_count), get_thread_count());
+        phases_[index].emplace_back(std::move(tasks));
+      }
+    }
+  }
+
+  void run_thread(int thread_index, bool repeats_last_phase) {
+    const IeeeModeGuard guard;
+    for (auto& phase : phases_) {
+      for (ListRun& run : phase) run.run_unclaimed_tasks(thread_index, thread_count);
+      if (&phase == &phases_.back() && !repeats_last_phase) return;
+      for (ListRun& run : phase) run.complete_tasks();
+    }
+  }
+
+  int thread_count = 1;
+
+ private:
+  std::vector<std::list<ListRun>> phases_;
+  const std::shared_ptr<const void> owner_;
 };
 
 }  // namespace
@@ -76,23 +106,14 @@ TaskList divide_range(int64_t count, int64_t size, std::function<void(int64_t, i
           }};
 }
 
-void run_phases(const std::vector<Phase>& phases) {
-  std::vector<std::deque<ListRun>> runs;
-  runs.reserve(phases.size());
-  int64_t max_task_count = 1;
-  for (const Phase& phase : phases) {
-    runs.emplace_back(phase.begin(), phase.end());
-    for (const TaskList& tasks : phase) max_task_count = std::max(max_task_count, tasks.count);
-  }
-  const int thread_count = std::min<int64_t>(get_thread_count(), max_task_count);
-  run_tasks(thread_count, [&](int thread_index) {
-    const IeeeModeGuard guard;
-    for (auto& phase : runs) {
-      for (ListRun& run : phase) run.run_unclaimed_tasks(thread_index, thread_count);
-      if (&phase == &runs.back()) return;
-      for (ListRun& run : phase) run.complete_tasks();
-    }
-  });
+void run_phases(std::vector<Phase> phases) {
+  PhaseRun run(std::move(phases), nullptr);
+  run_tasks(run.thread_count, [&](int index) { run.run_thread(index, false); });
+}
+
+void run_detached_phases(std::vector<Phase> phases, std::shared_ptr<const void> owner) {
+  const auto run = std::make_shared<PhaseRun>(std::move(phases), std::move(owner));
+  run_detached(run->thread_count, [run](int index) { run->run_thread(index, true); });
 }
 
 }  // namespace livestage

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <vector>
 
 namespace livestage {
@@ -27,6 +28,11 @@ TaskList divide_range(int64_t count, int64_t size, std::function<void(int64_t, i
 //
 // A task of the last phase runs once. Any other may run several times, also during later phases. So it must
 // store only final values, and no later phase may write to memory that it reads or writes.
-void run_phases(const std::vector<Phase>& phases);
+void run_phases(std::vector<Phase> phases);
+
+// Like `run_phases`, but all tasks must be repeatable, and it returns once each has completed once. Until
+// `has_detached_tasks` is false, the tasks' memory must stay allocated, and only `run_tasks` may write to it.
+// `owner` is kept for that long.
+void run_detached_phases(std::vector<Phase> phases, std::shared_ptr<const void> owner);
 
 }  // namespace livestage

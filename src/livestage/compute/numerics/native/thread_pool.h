@@ -27,8 +27,15 @@ int get_thread_count();
 void wake_threads();
 
 // Calls `task(0)` to `task(task_count - 1)` and returns when all have returned. The calling thread takes
-// part, and runs every task itself if the pool is busy. The first exception is rethrown.
+// part, and runs every task itself if the pool is busy. The first exception is rethrown. It first waits
+// for all detached tasks, so `task` may write to their operands, and none of them may call it.
 void run_tasks(int task_count, const std::function<void(int)>& task);
+
+// Calls `task(0)`, and meanwhile offers `task(1)` to `task(thread_count - 1)` to the pool. Returns with
+// `task(0)`, so the others may never start, or still run: those are the detached tasks. They use a copy of
+// `task`.
+void run_detached(int thread_count, const std::function<void(int)>& task);
+bool has_detached_tasks();
 
 // Calls `task(start, stop)` in IEEE mode for ranges that cover 0 to `count`. The ranges shrink down to
 // `min_count`, so that threads of unequal speed finish together.
