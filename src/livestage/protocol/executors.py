@@ -31,6 +31,16 @@ class SupervisedExecutor(StageExecutor, Protocol):
     The protocol thread may call `interrupt` and `close` at any time. They do not block.
     """
 
+    def select_shard(self, step: int, shard: int | None) -> None:
+        """Address later calls to an open step and shard. `begin_step` and `begin_shard` select their own.
+
+        With `update_delay = 1`, `begin_step` may open a second step if `schedule.can_overlap`, and
+        `begin_shard` leaves the other shards open. A shard ends with its last piece, and with its step.
+        The newer step takes no `load_sum` or `apply`. The older step's `apply` makes its result the newer
+        step's parent. `load` and `abort_step` discard both steps, and an exception discards no other shard.
+        The order of the calls of different shards does not change any bit.
+        """
+
     def take_ipc_s(self) -> float:
         """Return the time that the calls since the last `take_ipc_s` spent between the two processes."""
 
@@ -72,6 +82,9 @@ class ExecutorCall(NamedTuple):
     argument: int = 0
     """The index of the microbatch, shard or slice."""
     payloads: Sequence[Buffer] = ()
+    step: int = 0
+    shard: int | None = None
+    """The arguments of a `select_shard` that precedes the call, unless `step` is 0."""
 
 
 class CallTimes(NamedTuple):
