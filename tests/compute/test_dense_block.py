@@ -88,19 +88,21 @@ def test_bits_depend_on_neither_form_nor_core_count():
 
 def test_preempted_threads_change_no_bits():
     """Eight threads on one CPU repeat each other's tasks, and finish theirs during later passes."""
-    options = LARGE_OPTIONS | {"width": 1088, "batch_rows": 16}
-    results, cpus = set(), os.sched_getaffinity(0)
+    block = create_pipeline({"hidden_width": 2048})[0].executors[1].built.gradients.direct_blocks[0]
+    inputs = torch.randn(3, 2, 64, 16, OPTIONS["width"])
+
+    def run_passes(input, gradient):
+        output, saved_tensors = block.run_forward(input)
+        return torch.stack([output, block.run_backward(saved_tensors, gradient)])
+
+    expected, cpus = list(itertools.starmap(run_passes, inputs)), os.sched_getaffinity(0)
+    activate_profile(8)
     try:
-        for core_count in 1, 8:
-            activate_profile(core_count)
-            pipeline, batches = create_pipeline(options)
-            for batch in itertools.islice(batches, 6):
-                pipeline.run_step(batch)
-                set_process_affinity({min(cpus)})
-            results.add(pipeline.results)
+        set_process_affinity({min(cpus)})
+        for index in itertools.islice(itertools.cycle(range(len(inputs))), 60):
+            assert torch.equal(run_passes(*inputs[index]), expected[index])
     finally:
         set_process_affinity(cpus)
-    assert len(results) == 1
 
 
 def set_process_affinity(cpus):
