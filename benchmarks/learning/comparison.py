@@ -3,7 +3,8 @@
 python -m benchmarks.learning --data cesnet-hourly --value-column n_bytes --results learning.jsonl
 
 Each run trains on one core with the workers' executor. Runs that are already in --results are not repeated.
-The command fails if an approximation raises the mean loss by more than 1%.
+The command fails if an approximation raises the mean loss by more than 1%, or if `update_delay` loses at
+equal wall time.
 """
 
 import argparse
@@ -35,6 +36,9 @@ LEARNING_RATES = {"text": 1e-3, "traffic": 3e-4}
 BASELINE = "float32"
 CONTROL = "half-batch"
 """Float32 on half of each batch's rows. It shows how sensitive a task's loss is."""
+DELAY, EQUAL_TIME = "delay", "no-delay-equal-time"
+EQUAL_TIME_STEP_FRACTION = 0.73
+"""The steps that the reference job completes without `update_delay`, for each one with it."""
 INT8, BOUNDARY_16, BOUNDARY_8 = {"matmul_precision": "int8"}, {"boundary_bits": 16}, {"boundary_bits": 8}
 GRADIENTS = {bits: {"data_parallel_size": 4, "gradient_bits": bits} for bits in (2, 4, 8)}
 VARIANTS = {
@@ -46,6 +50,8 @@ VARIANTS = {
     "all-2-boundary-8": INT8 | BOUNDARY_8 | GRADIENTS[2],
     **{f"gradient-{bits}": fields for bits, fields in GRADIENTS.items()},
     CONTROL: {},
+    DELAY: INT8 | BOUNDARY_8 | GRADIENTS[2] | {"update_delay": 1},
+    EQUAL_TIME: INT8 | BOUNDARY_8 | GRADIENTS[2],
 }
 
 
@@ -117,6 +123,7 @@ def parse_arguments():
     parser.add_argument("--value-column", action="append", default=[])
     parser.add_argument("--tasks", nargs="+", choices=LEARNING_RATES, default=list(LEARNING_RATES))
     parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=list(VARIANTS))
+    parser.add_argument("--baseline", choices=VARIANTS, default=BASELINE)
     parser.add_argument("--seeds", nargs="+", type=int, default=[0, 1, 2])
     parser.add_argument("--learning-rate", type=float, help=f"default: {LEARNING_RATES}")
     parser.add_argument("--width", type=int, default=512)
@@ -132,20 +139,27 @@ def parse_arguments():
 def compare_variants(arguments):
     def list_runs(variant, task):
         learning_rate = arguments.learning_rate or LEARNING_RATES[task]
-        sizes = (arguments.width, arguments.tokens, arguments.steps)
+        step_count = round(arguments.steps * (EQUAL_TIME_STEP_FRACTION if variant == EQUAL_TIME else 1))
+        sizes = (arguments.width, arguments.tokens, step_count)
         return [Run(variant, task, seed, learning_rate, *sizes) for seed in arguments.seeds]
 
-    cases = list(itertools.product(dict.fromkeys([BASELINE, *arguments.variants]), arguments.tasks))
+    cases = list(itertools.product(dict.fromkeys([arguments.baseline, *arguments.variants]), arguments.tasks))
     train_missing_runs([run for case in cases for run in list_runs(*case)], arguments)
     all_losses, failures = load_losses(arguments.results), []
     for variant, task in cases:
         losses, baseline = (
-            [all_losses[run] for run in list_runs(name, task)] for name in (variant, BASELINE)
+            [all_losses[run] for run in list_runs(name, task)] for name in (variant, arguments.baseline)
         )
         increase = sum(losses) / sum(baseline) - 1
         by_seed = " ".join(f"{loss / exact - 1:+.2%}" for loss, exact in zip(losses, baseline, strict=True))
-        print(f"{variant:18}{task:8}{statistics.fmean(losses):.4f} {increase:+.2%}, by seed {by_seed}")
-        if variant != CONTROL and not increase <= MAX_LOSS_INCREASE:
-            failures.append(f"{variant} on {task}")
+        print(f"{variant:20}{task:8}{statistics.fmean(losses):.4f} {increase:+.2%}, by seed {by_seed}")
+        if variant not in (CONTROL, EQUAL_TIME) and not increase <= MAX_LOSS_INCREASE:
+            failures.append(f"{variant} on {task} raises the loss by more than {MAX_LOSS_INCREASE:.0%}")
+    for task in arguments.tasks if {DELAY, EQUAL_TIME} <= set(arguments.variants) else ():
+        delayed, undelayed = (
+            sum(all_losses[run] for run in list_runs(name, task)) for name in (DELAY, EQUAL_TIME)
+        )
+        if not delayed < undelayed:
+            failures.append(f"{DELAY} on {task} does not beat {EQUAL_TIME}")
     if failures:
-        sys.exit(f"the loss rises by more than {MAX_LOSS_INCREASE:.0%} with {', '.join(failures)}")
+        sys.exit("; ".join(failures))

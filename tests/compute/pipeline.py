@@ -2,6 +2,7 @@
 
 import safetensors.torch
 
+from livestage.compute.delay.executor import DelayedExecutor
 from livestage.compute.executor import TorchStageExecutor
 from livestage.legacy.executor import LegacyStageExecutor
 from livestage.protocol.batches import encode_batch
@@ -20,6 +21,8 @@ def misalign(payload):
 
 def create_executor(job, stage, **options):
     """A job without the current `compute_version` gets the executor that repeats its release's steps."""
+    if job.update_delay:
+        return DelayedExecutor(job, stage, **options)
     return (LegacyStageExecutor if job.needs_upgrade else TorchStageExecutor)(job, stage, **options)
 
 

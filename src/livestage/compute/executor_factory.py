@@ -1,8 +1,9 @@
-"""Chooses the executor for a revision's `compute_version`."""
+"""Chooses the executor for a revision's `compute_version` and `update_delay`."""
 
 import importlib
 from typing import Any
 
+from livestage.compute.delay.executor import DelayedExecutor
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.state.images import ImagePool
 from livestage.protocol.job import JobManifest
@@ -19,7 +20,7 @@ def create_stage_executor(
         "revision_number": manifest.revision or 0,
         "legacy_revision": manifest.legacy_revision,
     }
-    executor_class = TorchStageExecutor
+    executor_class = DelayedExecutor if manifest.config.update_delay else TorchStageExecutor
     if manifest.config.needs_upgrade:
         executor_class = importlib.import_module("livestage.legacy.executor").LegacyStageExecutor
         options["is_of_first_release"] = is_of_first_release(manifest)

@@ -1,6 +1,6 @@
 """The byte layout of a stage's state image. Imports no PyTorch.
 
-    [weights and buffers | optimizer tensors | layout JSON | values JSON | zeros | footer]
+    [weights and buffers | optimizer tensors | predictions | layout JSON | values JSON | zeros | footer]
 
 Tensors are little-endian, row-major and aligned. Their offsets depend only on the list of tensors, so
 a tensor that a step leaves unchanged leaves its chunks unchanged. Everything after the tensors is the
@@ -55,6 +55,8 @@ class TensorKind(enum.Enum):
 
     With an alias, it is instead an export's copy of a `state_dict` buffer that a step has created.
     """
+    PREDICTION = "prediction"
+    """With `update_delay`, the weights that a later step's passes read, such as `next/0.weight`."""
 
 
 class TensorEntry(Struct, frozen=True, array_like=True):

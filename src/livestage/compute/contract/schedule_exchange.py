@@ -114,6 +114,14 @@ class ScheduleExchange:
         ]
         self._own = StageSchedule(rank, update_count, sorted(unscheduled_keys), encode_values(values), groups)
 
+    def get_version(self) -> tuple[bytes, StageSchedule | None]:
+        """Return what `record_version` has prepared for the payloads."""
+        return self._digest, self._own
+
+    def set_version(self, digest: bytes, schedule: StageSchedule | None) -> None:
+        """Make the payloads carry another state's `get_version`."""
+        self._digest, self._own, self.selected = digest, schedule, b""
+
     def extend_layout(self, layout: PayloadLayout, is_forward: bool) -> None:
         """Call it for a shard's first activations, and for its last gradients."""
         if self.is_enabled and (

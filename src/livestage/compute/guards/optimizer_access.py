@@ -1,5 +1,6 @@
 """Finds model code that uses the optimizer outside its step."""
 
+from collections.abc import Sequence
 from types import FunctionType, MethodType
 
 import torch
@@ -13,23 +14,33 @@ from livestage.compute.state.object_graph import ObjectGraph
 _STATE_NAMES = frozenset({"state", "state_dict"})
 
 
-def can_passes_read_state(
-    optimizer: torch.optim.Optimizer, model: PipelineModel, module: nn.Module, variables: GlobalVariables
-) -> bool:
-    """The native Adam keeps its moments out of `optimizer.state`."""
-    hooks = [
+def _list_parameter_hooks(module: nn.Module) -> list[object]:
+    return [
         hook
         for parameter in module.parameters()
         for items in (parameter._backward_hooks, parameter._post_accumulate_grad_hooks)
         for hook in (items or {}).values()
     ]
-    roots = {"model": model, "stage": module, "hooks": hooks}
-    objects = ObjectGraph(roots, variables.packages, [optimizer, *module.buffers()]).objects.values()
+
+
+def find_pass_objects(
+    model: PipelineModel, module: nn.Module, variables: GlobalVariables, leaves: Sequence[object]
+) -> dict[str, object]:
+    """Return, by path, what the passes can reach without global variables. `leaves` are not entered."""
+    roots = {"model": model, "stage": module, "hooks": _list_parameter_hooks(module)}
+    return ObjectGraph(roots, variables.packages, [*leaves, *module.buffers()]).objects
+
+
+def can_passes_read_state(
+    optimizer: torch.optim.Optimizer, model: PipelineModel, module: nn.Module, variables: GlobalVariables
+) -> bool:
+    """The native Adam keeps its moments out of `optimizer.state`."""
+    objects = find_pass_objects(model, module, variables, [optimizer]).values()
     reachable_ids = set(map(id, (*objects, *variables.objects.values())))
     if id(optimizer) not in reachable_ids:
         return id(optimizer.state) in reachable_ids
     functions = [
-        *(model.get_inputs, model.compute_loss, *hooks),
+        *(model.get_inputs, model.compute_loss, *_list_parameter_hooks(module)),
         *(item for item in objects if isinstance(item, FunctionType | MethodType)),
         *(
             getattr(item, "forward", None)

@@ -94,6 +94,16 @@ def count_int8_weight_bytes(shape: tuple[int, int], /) -> int:
 def pack_int8_weight(shape: tuple[int, int], packed: NDArray[np.uint8], values: _Floats, /) -> None:
     """Quantize the weight `values`."""
 
+def quantize_int8_weight(
+    shape: tuple[int, int], values: _Floats, integers: NDArray[np.uint8], scales: _Floats, /
+) -> None:
+    """Write the integers of `pack_int8_weight`, plus 128 and in row-major order, and the rows' scales."""
+
+def pack_quantized_weight(
+    shape: tuple[int, int], packed: NDArray[np.uint8], integers: NDArray[np.uint8], scales: _Floats, /
+) -> None:
+    """After `quantize_int8_weight`, this gives the result of `pack_int8_weight`."""
+
 def compute_int8_output(
     shape: tuple[int, int], packed: NDArray[np.uint8], inputs: _Floats, bias: _Floats, outputs: _Floats, /
 ) -> None:

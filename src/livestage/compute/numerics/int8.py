@@ -37,6 +37,12 @@ class QuantizedWeight:
             _native.pack_int8_weight(self._shape, self._packed, _read_array(weight))
             self.is_stale = False
 
+    def pack_stale_rows(self, integers: torch.Tensor, scales: torch.Tensor) -> None:
+        """Like `quantize_stale_rows`, from the results of `_native.quantize_int8_weight`."""
+        if self.is_stale:
+            _native.pack_quantized_weight(self._shape, self._packed, integers.numpy(), scales.numpy())
+            self.is_stale = False
+
     def compute_output(self, input: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
         """Return `input @ weight.T + bias`."""
         output = input.new_empty((*input.shape[:-1], self._shape[0]))

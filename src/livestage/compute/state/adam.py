@@ -16,9 +16,8 @@ import torch
 from torch import nn
 
 from livestage.compute.numerics import _native
-from livestage.compute.numerics.int8 import PANEL_ROW_COUNT
+from livestage.compute.numerics.int8 import PANEL_ROW_COUNT, QuantizedWeight
 from livestage.compute.state.images import ImageBuffer
-from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.step.gradient_codec import BLOCK_ELEMENT_COUNT, EncodedGradient, Floats
 from livestage.protocol.digests import DIGEST_SIZE
 from livestage.storage.state_layout import StateLayout, TensorEntry, TensorKind
@@ -133,6 +132,14 @@ def compute_coefficients(group: dict[str, Any], step: float, gradient_divisor: f
     )
 
 
+class Prediction(NamedTuple):
+    """See `native/update.h`."""
+
+    previous: memoryview
+    target_offsets: tuple[int, int, int]
+    coefficients: AdamCoefficients | None = None
+
+
 class ParameterUpdate(NamedTuple):
     """See `native/update.h`."""
 
@@ -145,6 +152,7 @@ class ParameterUpdate(NamedTuple):
     step: tuple[EncodedGradient, AdamCoefficients] | None
     quantized_weight: object
     """`QuantizedWeight.native_arguments` or `None`."""
+    prediction: Prediction | None = None
 
 
 class BlockwiseAdam:
@@ -172,12 +180,16 @@ class ImageUpdate:
         adam: BlockwiseAdam,
         source: ImageBuffer,
         target: ImageBuffer,
-        quantized_weights: QuantizedWeights,
+        quantized_weights: Mapping[nn.Parameter, QuantizedWeight],
+        predictions: Mapping[nn.Parameter, Prediction] | None = None,
     ) -> None:
+        """With `predictions`, `quantized_weights` get the weights after a second step with each gradient."""
         self.target = target
         self._adam = adam
         self._source = source
-        self._quantized_weights = quantized_weights.entries
+        self._quantized_weights = quantized_weights
+        self._predictions = predictions or {}
+        self._second_coefficients: dict[nn.Parameter, AdamCoefficients] = {}
         self._known_ranges: dict[nn.Parameter, list[range]] = defaultdict(list)
         self._discard_progress()
 
@@ -264,6 +276,9 @@ class ImageUpdate:
                 if parameter in gradients and (index := self._adam.step_indices.get(parameter)) is not None:
                     new[index] += 1
                     coefficients[parameter] = compute_coefficients(group, float(new[index]), gradient_divisor)
+                    if parameter in self._predictions:
+                        second = compute_coefficients(group, float(new[index]) + 1, gradient_divisor)
+                        self._second_coefficients[parameter] = second
         return coefficients
 
     def _get_unit_size(self, parameter: nn.Parameter) -> int:
@@ -279,6 +294,8 @@ class ImageUpdate:
         coefficients: AdamCoefficients | None,
     ) -> ParameterUpdate:
         ranges, entry = self._adam.byte_ranges[parameter], self._quantized_weights.get(parameter)
+        if (prediction := self._predictions.get(parameter)) is not None:
+            prediction = prediction._replace(coefficients=self._second_coefficients.get(parameter))
         return ParameterUpdate(
             elements.start,
             elements.stop,
@@ -287,6 +304,7 @@ class ImageUpdate:
             [span.start for span in ranges],
             None if coefficients is None else (gradients[parameter], coefficients),
             None if entry is None else entry.native_arguments,
+            prediction,
         )
 
     def _run_updates(self, updates: list[ParameterUpdate]) -> None:

@@ -30,6 +30,8 @@ SCHEDULE_RANK_KEY = "schedule_rank"
 """In the values of a successor's version 0, whose stages have not yet exchanged their schedules."""
 REVISION_KEY = "revision"
 """In an image's values: the revision of its last update, unless that is 0."""
+PASS_CONTEXT_KEY = "pass_context"
+"""In the values of an image with predicted weights: its parent's encoded `PassContext`."""
 NO_SCHEDULE_RANK = 0
 
 

@@ -136,22 +136,18 @@ void pack_column_strip(const float* const* rows, int offset, int64_t block, int6
   _mm_sfence();
 }
 
-}  // namespace
-
-void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& target) {
-  const Int8Kernels& kernels = get_selected_form().int8;
+// `write_row(i, integers)` stores the panel's row `i`, and returns its scale.
+template <typename RowWriter>
+void pack_panel(const RowWriter& write_row, int64_t panel, const PackedWeight& target) {
   const PackedMatrix &matrix = target.matrix, &transposed = target.transposed;
   // An odd number of cache lines keeps the rows in different cache sets.
   const int64_t stride = round_up(matrix.depth, CACHE_LINE_BYTES) | CACHE_LINE_BYTES;
   uint8_t* integers = row_buffer.reserve<uint8_t>(PANEL_ROWS * stride);
   for (int64_t i = 0, row = panel * PANEL_ROWS; i < PANEL_ROWS; ++i, ++row) {
     const int64_t count = row < matrix.row_count ? matrix.depth : 0;
-    const float* source = values + i * count;
-    const Scaling scaling = compute_scaling(kernels.find_max_magnitude(source, count));
-    kernels.round_row(source, count, scaling.factor, UNSIGNED_OFFSET, integers + i * stride);
+    const float scale = count > 0 ? write_row(i, integers + i * stride) : 0;
     std::fill_n(integers + i * stride + count, matrix.padded_depth - count, UNSIGNED_OFFSET);
-    for (int64_t block = 0; block < matrix.block_count; ++block)
-      matrix.get_scales(block)[row] = scaling.scale;
+    for (int64_t block = 0; block < matrix.block_count; ++block) matrix.get_scales(block)[row] = scale;
   }
   for (int64_t block = 0; block < matrix.block_count; ++block) {
     interleave_rows<true>(integers + block * BLOCK_DEPTH, stride, matrix.get_padded_depth(block),
@@ -160,6 +156,40 @@ void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& t
   interleave_columns(integers, stride, panel * PANEL_ROWS, 0, transposed.panel_count, transposed);
   if (panel == 0) std::fill(transposed.get_scales(0), transposed.get_scales(transposed.block_count), 1.0f);
   _mm_sfence();
+}
+
+float quantize_weight_row(const float* values, int64_t depth, uint8_t* integers) {
+  const Int8Kernels& kernels = get_selected_form().int8;
+  const Scaling scaling = compute_scaling(kernels.find_max_magnitude(values, depth));
+  kernels.round_row(values, depth, scaling.factor, UNSIGNED_OFFSET, integers);
+  return scaling.scale;
+}
+
+}  // namespace
+
+void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& target) {
+  const int64_t depth = target.matrix.depth;
+  pack_panel([&](int64_t i, uint8_t* row) { return quantize_weight_row(values + i * depth, depth, row); },
+             panel, target);
+}
+
+void quantize_weight_rows(const float* values, int64_t row_count, int64_t depth, uint8_t* integers,
+                          float* scales) {
+  for (int64_t i = 0; i < row_count; ++i) {
+    scales[i] = quantize_weight_row(values + i * depth, depth, integers + i * depth);
+    // The low bits of a NaN's product depend on the instruction set.
+    if (std::isnan(scales[i])) std::fill_n(integers + i * depth, depth, UNSIGNED_OFFSET);
+  }
+}
+
+void pack_quantized_panel(const uint8_t* integers, const float* scales, int64_t panel,
+                          const PackedWeight& target) {
+  const int64_t depth = target.matrix.depth;
+  const auto copy_row = [&](int64_t i, uint8_t* row) {
+    std::copy_n(integers + i * depth, depth, row);
+    return scales[i];
+  };
+  pack_panel(copy_row, panel, target);
 }
 
 void pack_rows(const float* values, const float* factors, const PackedMatrix& target) {

@@ -59,6 +59,12 @@ struct PackedWeight {
 // Quantizes one panel of a weight. `values` has the rows of that panel.
 void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& target);
 
+// The two halves of `pack_weight_panel`. `integers` has contiguous rows, with UNSIGNED_OFFSET added.
+void quantize_weight_rows(const float* values, int64_t row_count, int64_t depth, uint8_t* integers,
+                          float* scales);
+void pack_quantized_panel(const uint8_t* integers, const float* scales, int64_t panel,
+                          const PackedWeight& target);
+
 // Quantizes contiguous rows as operand A, with a scale for each row and block. Each row is first multiplied
 // elementwise by `factors`, unless that is null.
 void pack_rows(const float* values, const float* factors, const PackedMatrix& target);

@@ -1,0 +1,117 @@
+"""The two sections of an image that hold predicted weights, and the form in which passes read one."""
+
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+import torch
+
+from livestage.compute.numerics import _native
+from livestage.compute.numerics.int8 import QuantizedWeight
+from livestage.compute.state.images import ImageBuffer
+from livestage.storage.state_layout import TENSOR_ALIGNMENT, StateLayout, TensorEntry, TensorKind
+
+SECTION_NAMES = ("next", "following")
+"""In image n, the sections for the passes of steps n + 1 and n + 2."""
+_INTEGER_OFFSET = 128
+"""`UNSIGNED_OFFSET` in `native/int8_kernels.h`."""
+
+
+class SectionLayout:
+    """The entries of one section, by the entry of their weight. An int8 weight has a scale for each row."""
+
+    def __init__(
+        self, name: str, weights: Iterable[TensorEntry], int8_weights: Collection[TensorEntry]
+    ) -> None:
+        self.values: dict[TensorEntry, TensorEntry] = {}
+        self.scales: dict[TensorEntry, TensorEntry] = {}
+        kind = TensorKind.PREDICTION
+        for weight in weights:
+            dtype = "U8" if weight in int8_weights else weight.dtype
+            self.values[weight] = TensorEntry(kind, f"{name}/{weight.name}", dtype, weight.shape)
+            if weight in int8_weights:
+                self.scales[weight] = TensorEntry(
+                    kind, f"{name}_scale/{weight.name}", "F32", weight.shape[:1]
+                )
+
+    @property
+    def entries(self) -> list[TensorEntry]:
+        return [*self.values.values(), *self.scales.values()]
+
+
+class Section(NamedTuple):
+    layout: SectionLayout
+    buffer: ImageBuffer
+
+    def get_values(self, weight: TensorEntry) -> torch.Tensor:
+        return self.buffer.get_tensor(self.layout.values[weight])
+
+    def get_scales(self, weight: TensorEntry) -> torch.Tensor:
+        return self.buffer.get_tensor(self.layout.scales[weight])
+
+    def get_padded_values(self, weight: TensorEntry) -> memoryview:
+        span = self.buffer.layout.ranges[self.layout.values[weight]]
+        return self.buffer.memory[span.start : span.stop + -span.stop % TENSOR_ALIGNMENT]
+
+
+def _allocate_tensors(entries: Iterable[TensorEntry]) -> ImageBuffer:
+    layout = StateLayout(entries)
+    return ImageBuffer.allocate(layout, layout.trailer_offset)
+
+
+def create_section(layout: SectionLayout, image: ImageBuffer) -> Section:
+    """Return a section outside any image, with the current weights of `image`."""
+    section = Section(layout, _allocate_tensors(layout.entries))
+    for weight in layout.values:
+        source, values = image.get_tensor(weight), section.get_values(weight)
+        if weight in layout.scales:
+            shape, scales = (weight.shape[0], weight.shape[1]), section.get_scales(weight)
+            _native.quantize_int8_weight(shape, source.numpy(), values.numpy(), scales.numpy())
+        else:
+            values.copy_(source)
+    return section
+
+
+class PassWeights:
+    """The parameters and buffers that all shards of one step read. They refer to no image.
+
+    So the image pool can reuse a version's memory while the step that began from it still runs.
+    """
+
+    def __init__(
+        self, entries: Iterable[TensorEntry], int8_weights: Iterable[TensorEntry], needs_floats: bool
+    ) -> None:
+        """Without `needs_floats`, `tensors` has untouched pages in place of the predicted int8 weights."""
+        self.tensors = _allocate_tensors(entries)
+        self.quantized: Mapping[TensorEntry, QuantizedWeight] = {
+            weight: QuantizedWeight(*weight.shape) for weight in int8_weights
+        }
+        self._needs_floats = needs_floats
+        self._has_constants = self._has_predictions = False
+
+    def invalidate_all(self) -> None:
+        self._has_constants = self._has_predictions = False
+        for weight in self.quantized.values():
+            weight.invalidate_rows()
+
+    def invalidate_tensors(self) -> None:
+        """An update has written its predictions to `quantized`."""
+        self._has_predictions = False
+
+    def load_stale(self, section: Section, image: ImageBuffer) -> None:
+        """`image` supplies the buffers, and the parameters that no update changes."""
+        layout = section.layout
+        for entry in self.tensors.layout.entries:
+            target, quantized = self.tensors.get_tensor(entry), self.quantized.get(entry)
+            if entry not in layout.values:
+                if not self._has_constants:
+                    target.copy_(image.get_tensor(entry))
+                if quantized is not None:
+                    quantized.quantize_stale_rows(target)
+            elif quantized is not None:
+                integers, scales = section.get_values(entry), section.get_scales(entry)
+                quantized.pack_stale_rows(integers, scales)
+                if self._needs_floats and not self._has_predictions:
+                    target.copy_(integers).sub_(_INTEGER_OFFSET).mul_(scales[:, None])
+            elif not self._has_predictions:
+                target.copy_(section.get_values(entry))
+        self._has_constants = self._has_predictions = True
