@@ -6,11 +6,10 @@ import torch
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.model import load_model
 from livestage.protocol.job import COMPUTE_VERSION
 from tests.compute.composed import create_batch, create_job
-from tests.compute.pipeline import LocalPipeline
+from tests.compute.pipeline import LocalPipeline, create_executor
 from tests.compute.settings_models import Configured
 
 BATCHES = [create_batch(seed) for seed in range(8)]
@@ -27,7 +26,7 @@ def update_pipeline(pipeline, number=1, legacy_revision=UNSET, **options):
     job = replace(pipeline.job, compute_version=COMPUTE_VERSION, options=pipeline.job.options | options)
     pipeline.job, pipeline.executors = job, []
     for stage, image in enumerate(images):
-        executor = TorchStageExecutor(job, stage, revision_number=number, legacy_revision=legacy_revision)
+        executor = create_executor(job, stage, revision_number=number, legacy_revision=legacy_revision)
         executor.load(image)
         assert executor.capture() is image
         pipeline.executors.append(executor)

@@ -81,7 +81,10 @@ def estimate_step_s(workload: Workload, link: Link) -> float:
         delay_s = max(delay_s, _estimate_exchange_s(config, stage, link) + stage.update_s - slack_s)
         transfer_s = link.estimate_transfer_s(2 * stage.activation_bytes)
         slack_s += link.round_trip_s + (stage.forward_s + stage.backward_s + transfer_s) / count
-    return max(step_s + delay_s, link.estimate_transfer_s(max(_list_received_bytes(workload))))
+    step_s += delay_s
+    if config.update_delay:  # Two steps share the pipeline, but not a holder's cores.
+        step_s = max(step_s / 2, *(stage.compute_s for stage in stages))
+    return max(step_s, link.estimate_transfer_s(max(_list_received_bytes(workload))))
 
 
 def _compute_exchanged_bytes(config: JobConfig, stage: "StageCosts") -> float:

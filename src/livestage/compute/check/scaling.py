@@ -49,7 +49,7 @@ def find_shard_refusal(profile: JobProfile) -> str | None:
 
 def measure_scaling(profile: JobProfile, on_progress: Callable[[], None] = lambda: None) -> JobScaling:
     """Holds one stage in memory at a time, and calls `on_progress` for each."""
-    config = replace(profile.manifest.config, data_parallel_size=1, boundary_bits=32)
+    config = replace(profile.manifest.config, data_parallel_size=1, boundary_bits=32, update_delay=0)
     payloads: dict[ExampleStep, list[Buffer]] = {
         example: [b""] * example.spec.microbatch_count for example in _create_examples(config, profile)
     }

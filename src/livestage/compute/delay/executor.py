@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from livestage.compute.delay.limits import check_optimizer, create_delay_error
+from livestage.compute.delay.limits import check_stage
 from livestage.compute.delay.shard_executor import ShardExecutor
 from livestage.compute.delay.state import DelayedStageState
 from livestage.compute.executor import TorchStageExecutor
@@ -48,12 +48,10 @@ class DelayedExecutor(TorchStageExecutor):
         return self.built.state
 
     def _build(self) -> None:
-        if self._config.data_parallel_size == 1:
-            raise create_delay_error("data_parallel_size is 1", "raise it")
         self._close_steps()
         super()._build()
         self._is_built = False  # If the stage is refused, the next call must refuse it too.
-        check_optimizer(self._state, self._model, self.module)
+        check_stage(self._config, self._state, self._model, self.module)
         self._state.create_sections(needs_floats=not is_built_in_forecaster(self._model))
         self._is_built = True
 

@@ -8,6 +8,7 @@ from livestage.compute.state.adam import can_schedule_see_update, is_blockwise_a
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.state.stage_state import StageState
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig
 
 
 def create_delay_error(reason: str, remedy: str) -> InvalidInputError:
@@ -16,7 +17,9 @@ def create_delay_error(reason: str, remedy: str) -> InvalidInputError:
     )
 
 
-def check_optimizer(state: StageState, model: PipelineModel, module: nn.Module) -> None:
+def check_stage(config: JobConfig, state: StageState, model: PipelineModel, module: nn.Module) -> None:
+    if config.data_parallel_size == 1:
+        raise create_delay_error("data_parallel_size is 1", "raise it")
     optimizer, scheduler = state.optimizer.optimizer, state.optimizer.scheduler
     if not (is_blockwise_adam(optimizer) and is_plain_step(optimizer)):
         raise create_delay_error(

@@ -8,6 +8,7 @@ import torch
 from livestage.compute.numerics import _native
 from livestage.compute.numerics.int8 import QuantizedWeight
 from livestage.compute.state.images import ImageBuffer
+from livestage.compute.state.stage_state import StageState
 from livestage.storage.state_layout import TENSOR_ALIGNMENT, StateLayout, TensorEntry, TensorKind
 
 SECTION_NAMES = ("next", "following")
@@ -51,6 +52,23 @@ class Section(NamedTuple):
     def get_padded_values(self, weight: TensorEntry) -> memoryview:
         span = self.buffer.layout.ranges[self.layout.values[weight]]
         return self.buffer.memory[span.start : span.stop + -span.stop % TENSOR_ALIGNMENT]
+
+
+def list_int8_weights(state: StageState) -> list[TensorEntry]:
+    entries = state.quantized_weights.entries
+    return [entry for entry, parameter in state.module_state.parameters.items() if parameter in entries]
+
+
+def create_section_layouts(state: StageState) -> list[SectionLayout]:
+    """Call it after the build of an int8 job's stage has reserved the `quantized_weights`."""
+    int8_weights = set(list_int8_weights(state))
+    return [SectionLayout(name, state.list_updated_weights(), int8_weights) for name in SECTION_NAMES]
+
+
+def count_section_bytes(state: StageState) -> int:
+    """Return what the sections add to an image of `state`, without its trailer."""
+    layouts = create_section_layouts(state)
+    return StateLayout(entry for layout in layouts for entry in layout.entries).trailer_offset
 
 
 def _allocate_tensors(entries: Iterable[TensorEntry]) -> ImageBuffer:

@@ -20,8 +20,9 @@ from livestage.compute.delay.sections import (
     SECTION_NAMES,
     PassWeights,
     Section,
-    SectionLayout,
     create_section,
+    create_section_layouts,
+    list_int8_weights,
 )
 from livestage.compute.state.adam import BlockwiseAdam, Gradients, ImageUpdate, Prediction
 from livestage.compute.state.attributes import StoredAttributes
@@ -54,12 +55,8 @@ class DelayedStageState(StageState):
 
     def create_sections(self, needs_floats: bool) -> None:
         """Take the int8 weights from `quantized_weights`. `PassWeights` documents `needs_floats`."""
-        int8_weights = [
-            self._entries[item] for item in self.quantized_weights.entries if item in self._entries
-        ]
+        int8_weights, self._section_layouts = list_int8_weights(self), create_section_layouts(self)
         self.quantized_weights.entries.clear()
-        trained = [self._entries[item] for item in self._adam.byte_ranges] if self._adam else []
-        self._section_layouts = [SectionLayout(name, trained, set(int8_weights)) for name in SECTION_NAMES]
         self._section_entries = [entry for layout in self._section_layouts for entry in layout.entries]
         self._pass_weights = [
             PassWeights(self.module_state.entries, int8_weights, needs_floats) for _ in SECTION_NAMES
