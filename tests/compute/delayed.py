@@ -29,7 +29,7 @@ class Regressor(sharded.RowWeighted, models.Regressor):
         middle = {
             "batch_norm": lambda: nn.BatchNorm1d(5),
             "assigned_buffer": AssignedBuffer,
-            "dropout": nn.Dropout,
+            "dropout": lambda: nn.Sequential(nn.Dropout(), nn.LayerNorm((5, width))),
             "float_read": lambda: FloatRead(width),
         }.get(self.kind, nn.Tanh)
         layers = nn.Sequential(

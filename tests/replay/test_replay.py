@@ -20,12 +20,13 @@ from livestage.replay.runner import choose_process_count
 from livestage.storage.log import BASE_SNAPSHOT_FILE, LogDamageError, LogEntry
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
 from tests.compute import sharded
+from tests.compute.delayed import create_delayed_job
 from tests.compute.models import create_batch, create_job
 from tests.compute.pipeline import LocalPipeline
 from tests.replay.logs import create_entry, write_log
 
 
-@pytest.fixture(scope="module", params=["unsharded", "sharded"])
+@pytest.fixture(scope="module", params=["unsharded", "sharded", "delayed"])
 def history(tmp_path_factory, request):
     """Eight steps, among them a skipped one, a non-finite one, a one-row one and a scaled one."""
     directory = tmp_path_factory.mktemp("history")
@@ -33,6 +34,8 @@ def history(tmp_path_factory, request):
     if request.param == "sharded":
         options = {"structure": "Stochastic", "stage_count": 4, "max_gradient_norm": 1}
         job = sharded.create_job(sharded.Regressor, gradient_bits=4, boundary_bits=16, **options)
+    if request.param == "delayed":
+        job = replace(create_delayed_job("int8", bits=2, max_gradient_norm=1, kind="dropout"), stage_count=4)
     pipeline = LocalPipeline(job)
     batches = [create_batch(seed, row_count) for seed, row_count in enumerate([8, 7, 8, 1, 8, 8, 2, 8])]
     batches[4]["features"][0, 0, 0] = math.nan
