@@ -67,6 +67,7 @@ class ScenarioJob(_Table, frozen=True, kw_only=True):
     gradient_bits: GradientBits = 32
     matmul_precision: MatmulPrecision = "float32"
     boundary_bits: BoundaryBits = 32
+    update_delay: Literal[0, 1] = 0
 
 
 class ScenarioFleet(_Table, frozen=True, kw_only=True):
