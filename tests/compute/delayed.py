@@ -29,7 +29,7 @@ class Regressor(sharded.RowWeighted, models.Regressor):
         middle = {
             "batch_norm": lambda: nn.BatchNorm1d(5),
             "assigned_buffer": AssignedBuffer,
-            "dropout": lambda: nn.Sequential(nn.Dropout(), nn.LayerNorm((5, width))),
+            "dropout": nn.Dropout,
             "float_read": lambda: FloatRead(width),
         }.get(self.kind, nn.Tanh)
         layers = nn.Sequential(
@@ -40,6 +40,8 @@ class Regressor(sharded.RowWeighted, models.Regressor):
             nn.Linear(width, width),
             nn.Linear(width, 1),
         )
+        if self.kind == "dropout":  # Its first stage accepts only one length.
+            layers[0] = nn.Sequential(layers[0], nn.LayerNorm((5, width)))
         if self.kind == "frozen":  # All of stage 0, and a part of stage 2.
             layers[0].requires_grad_(False)
             layers[4].requires_grad_(False)
