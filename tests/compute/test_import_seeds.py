@@ -12,6 +12,7 @@ from torch import nn
 
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.guards.generators import get_python_generator_states, seed_default_generators
+from livestage.compute.inference import InferenceExecutor
 from livestage.compute.manifest import build_manifest, build_revised_manifest
 from livestage.compute.model import (
     generator_states_after_import,
@@ -19,8 +20,8 @@ from livestage.compute.model import (
     seeding_module_names,
     split_sequential,
 )
-from livestage.compute.validation import ValidationExecutor
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.inference import InferenceOptions
 from tests.compute.components import WIDTH
 from tests.compute.composed import Composed, create_job
 from tests.compute.pipeline import LocalPipeline
@@ -59,11 +60,11 @@ def has_expected_matrix(executor):
 
 
 def test_updates_and_validations_keep_the_constant(manifest):
-    assert has_expected_matrix(ValidationExecutor(manifest, 0))
+    assert has_expected_matrix(InferenceExecutor(manifest, 0, InferenceOptions()))
     for retention_steps in (100, 200):
         manifest = build_revised_manifest(manifest, replace(JOB, log_retention_steps=retention_steps))
         assert has_expected_matrix(TorchStageExecutor(manifest.config, 0))
-        assert has_expected_matrix(ValidationExecutor(manifest, 0))
+        assert has_expected_matrix(InferenceExecutor(manifest, 0, InferenceOptions()))
 
 
 @pytest.mark.parametrize("full_state", [False, True])

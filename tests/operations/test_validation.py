@@ -21,8 +21,9 @@ from livestage.forecasting.proposal import propose_series
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.inference import InferenceCall
 from livestage.protocol.job import JobConfig
-from livestage.protocol.validation import ValidationCall, ValidationResult
+from livestage.protocol.validation import ValidationResult
 from livestage.testbed.cluster import LocalCluster
 from livestage.transport.environment import AsyncioEnvironment
 from tests.commands import ROOT, read_json, run_command
@@ -101,13 +102,13 @@ def test_results_during_training_equal_pytorch_and_change_no_digest(tmp_path, jo
 
 
 @pytest.mark.cluster
-def test_faults_cause_a_retry_or_an_error_and_training_continues(tmp_path, monkeypatch):
+def test_faults_cause_a_repeated_call_or_an_error_and_training_continues(tmp_path, monkeypatch):
     send_message, faults = AsyncioEnvironment.send, []
 
     def send_or_inject_fault(environment, peer, message):
         if (
             faults
-            and getattr(message, "call", None) is ValidationCall.BEGIN_BATCH
+            and getattr(message, "call", None) is InferenceCall.FORWARD
             and message.stage == 1 == message.spec.step
         ):
             faults.pop()(peer)
@@ -128,7 +129,7 @@ def test_faults_cause_a_retry_or_an_error_and_training_continues(tmp_path, monke
         monkeypatch.setattr(AsyncioEnvironment, "send", send_or_inject_fault)
         faults += [kill_holder, lambda peer: None]  # The second one only drops the request.
         result = client.validate_model(BATCHES, on_retry=causes.append)
-        assert any("was lost" in cause for cause in causes) and killed_pids
+        assert killed_pids and not faults and not causes  # The other holders have continued.
         assert client.export_snapshot(tmp_path / "weights") == result.step
         assert_equals_pytorch(result.loss, result.metrics, tmp_path / "weights")
 
@@ -136,7 +137,7 @@ def test_faults_cause_a_retry_or_an_error_and_training_continues(tmp_path, monke
             validate_marked_batch(1000)
         with pytest.raises(UnavailableError, match=" 2 s"):
             validate_marked_batch(HANG_VALUE, timeout_s=2)
-        monkeypatch.setattr("livestage.client.validation.MAX_RETRY_COUNT", 1)
+        monkeypatch.setattr("livestage.client.inference.runner.MAX_RETRY_COUNT", 1)
         with pytest.raises(UnavailableError) as error:
             validate_marked_batch(CRASH_VALUE, on_retry=causes.append)
         assert "SIGABRT" in causes[-1] + str(error.value)

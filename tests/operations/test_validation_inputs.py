@@ -1,19 +1,19 @@
-"""A validation uses the job's current batches and a verified state."""
+"""A validation uses the job's current batches."""
 
 import contextlib
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from livestage.cli import validate
 from livestage.client import validation
+from livestage.client.inference import runner
+from livestage.client.inference.sessions import BusyError
 from livestage.compute.manifest import build_manifest
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.state import StateImage, describe_state
-from livestage.protocol.validation import ValidationCall, ValidationOutcome, ValidationRequest
-from livestage.worker.validation_server import ValidationServer
 from tests.operations.helpers import create_job
 from tests.operations.validated_model import NormalizedRegressor
 
@@ -59,7 +59,8 @@ def test_each_attempt_has_the_batches_of_its_revision(tmp_path, monkeypatch):
         attempts.append((manifest.config.options["scale"], decode_batch(batches[0])["inputs"].max()))
         if len(attempts) == 1:
             manifests.append(replace(manifest, config=replace(job, options={"scale": 3}), revision=1))
-            raise validation._BusyError("it runs another validation")
+            raise BusyError("it runs another validation")
+        return runner.InferenceResults(0, 16, [[msgspec.msgpack.encode({"loss": (1.0, 1.0)})]])
 
     client = SimpleNamespace(
         get_current_manifest=lambda: manifests[-1],
@@ -68,7 +69,7 @@ def test_each_attempt_has_the_batches_of_its_revision(tmp_path, monkeypatch):
         store_validation=lambda result: result,
     )
     monkeypatch.setattr(validate, "create_client", lambda _: contextlib.nullcontext(client))
-    monkeypatch.setattr(validation, "_run_attempt", run_attempt)
+    monkeypatch.setattr(runner, "_run_attempt", run_attempt)
     validate.app([str(path), "--json"], standalone_mode=False)
     assert attempts == [(1, 1), (3, 3)]
 
@@ -86,39 +87,3 @@ def test_validation_after_an_update_accepts_files_with_other_columns(tmp_path, m
     monkeypatch.setattr(validate, "create_client", lambda _: contextlib.nullcontext(client))
     validate.app([str(tmp_path), "--json", "--rows-per-batch", "16"], standalone_mode=False)
     assert row_counts == [16]
-
-
-@pytest.mark.parametrize(
-    ("flipped_bits", "outcome"), [(0, ValidationOutcome.SUCCESS), (1, ValidationOutcome.INTERRUPTED)]
-)
-def test_holder_loads_only_an_intact_image(flipped_bits, outcome):
-    def run_task(lane, function, handle_result, handle_error):
-        try:
-            handle_result(function())
-        except Exception as error:
-            handle_error(error)
-
-    image, responses = StateImage(describe_state(b"\0"), memoryview(bytes([flipped_bits]))), []
-    corruptions = []
-    executor = SimpleNamespace(prepare=lambda: None, load=lambda image: None)
-    server = ValidationServer(
-        SimpleNamespace(
-            submit=run_task,
-            send=lambda peer, response: responses.append(response.outcome),
-            get_time=float,
-            log_event=lambda *arguments, **fields: None,
-        ),
-        SimpleNamespace(
-            view=SimpleNamespace(stage=0, revision=None),
-            session=SimpleNamespace(find_pinned_image=lambda _: image),
-        ),
-        SimpleNamespace(create_validation_executor=lambda *arguments: executor),
-        corruptions.append,
-    )
-    for call in (ValidationCall.OPEN, ValidationCall.LOAD):
-        server.handle_request(
-            "operator",
-            ValidationRequest(request_id=0, call=call, stage=0, revision_number=0, payload=memoryview(b"")),
-        )
-    assert responses == [ValidationOutcome.SUCCESS, outcome]
-    assert len(corruptions) == flipped_bits

@@ -8,12 +8,12 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from livestage.client.api_client import ApiClient
-from livestage.protocol.job import JobManifest
 from livestage.protocol.paths import parse_local_path
 from livestage.protocol.validation import ValidationResult
 
 if TYPE_CHECKING:
-    from livestage.client.validation import Batches
+    from livestage.client.inference.runner import BatchSupplier
+    from livestage.client.prediction import Prediction
 
 
 class Client(ApiClient):
@@ -29,7 +29,7 @@ class Client(ApiClient):
         return export_snapshot(self, parse_local_path(output, "output"), **options)
 
     def validate_model(
-        self, batches: "Batches | Callable[[JobManifest], Batches]", name: str = "validation", **options: Any
+        self, batches: "BatchSupplier", name: str = "validation", **options: Any
     ) -> ValidationResult:
         """Run `batches` through one committed step in evaluation mode, and add the result to curve `name`.
 
@@ -38,6 +38,15 @@ class Client(ApiClient):
         from livestage.client.validation import validate_model
 
         return validate_model(self, batches, name, **options)
+
+    def predict(self, batches: "BatchSupplier", **options: Any) -> "Prediction":
+        """Run `batches` through one committed step in evaluation mode. Return the outputs and that step.
+
+        `options` are those of `livestage.client.prediction.predict_batches`.
+        """
+        from livestage.client.prediction import predict_batches
+
+        return predict_batches(self, batches, **options)
 
     def copy_log(
         self, output_directory: str | os.PathLike[str], on_progress: Callable[[int, int], None] | None = None

@@ -17,6 +17,7 @@ from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvariantError
 from livestage.protocol.executors import ExecutorExitError, ModelError, TemplateRefusalError
+from livestage.protocol.inference import InferenceOptions
 from livestage.protocol.records import Reduction, StepSpec
 from livestage.protocol.releases import RecordedSpec
 from livestage.protocol.state import StateImage
@@ -124,11 +125,15 @@ class ProcessExecutor:
         return process
 
 
-class ValidationProcessExecutor(ProcessExecutor):
-    """Runs a `compute.validation.ValidationExecutor`. A process that has exited is not replaced."""
+class InferenceProcessExecutor(ProcessExecutor):
+    """Runs a `compute.inference.InferenceExecutor`. A process that has exited is not replaced."""
+
+    def __init__(self, start_process: Callable[[], "ExecutorProcess"], options: InferenceOptions) -> None:
+        super().__init__(start_process)
+        self._options = options
 
     def prepare(self) -> None:
-        self._get_process().call_method("prepare_validation")
+        self._get_process().call_method("prepare_inference", msgspec.msgpack.encode(self._options))
 
     def load(self, image: StateImage) -> None:
         process = self._get_process()

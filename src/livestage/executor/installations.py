@@ -5,11 +5,12 @@ import functools
 import threading
 from collections.abc import Callable
 
-from livestage.executor.handle import ExecutorProcess, ProcessExecutor, ValidationProcessExecutor
+from livestage.executor.handle import ExecutorProcess, InferenceProcessExecutor, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.executors import ExecutorExitError, ModelError, TemplateRefusalError
+from livestage.protocol.inference import InferenceOptions
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import Revision, StepSpec
 from livestage.protocol.revisions import Proposal, apply_revision, get_revision_number
@@ -102,8 +103,10 @@ class TemplateInstallations:
             raise ModelError(str(error).rpartition(f"{InvalidInputError.__name__}: ")[2].strip()) from error
         process.release_image()
 
-    def create_validation_executor(self, revision: Revision | None, stage: int) -> ValidationProcessExecutor:
-        return ValidationProcessExecutor(lambda: ExecutorProcess(self._get_template(revision), stage))
+    def create_inference_executor(
+        self, revision: Revision | None, stage: int, options: InferenceOptions
+    ) -> InferenceProcessExecutor:
+        return InferenceProcessExecutor(lambda: ExecutorProcess(self._get_template(revision), stage), options)
 
     def start_process(self, revision: Revision | None, stage: int) -> ExecutorProcess:
         with self._lock:

@@ -13,7 +13,7 @@ from livestage.protocol.state import StateDescriptor
 Method = Literal[
     "ping",
     "prepare",
-    "prepare_validation",
+    "prepare_inference",
     "initialize",
     "load",
     "try_update",

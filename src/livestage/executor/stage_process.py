@@ -17,16 +17,16 @@ import msgspec
 
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.executor_factory import create_stage_executor
-from livestage.compute.numerics import activate_profile
+from livestage.compute.inference import InferenceExecutor
 from livestage.compute.state.images import ImagePool, export_memory, find_shared_memory
 from livestage.compute.state.update_trial import try_update
-from livestage.compute.validation import ValidationExecutor
 from livestage.executor.channel import Channel, ChannelClosedError, Envelope
 from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_drain_signals
 from livestage.executor.messages import PRESERVED_ERRORS, Failure, ImageReference, Reply, Request
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError
 from livestage.protocol.executors import TemplateRefusalError
+from livestage.protocol.inference import InferenceOptions
 from livestage.protocol.job import JobManifest
 from livestage.protocol.releases import select_release
 from livestage.protocol.state import StateDescriptor, StateImage
@@ -140,10 +140,10 @@ class _StageServer:
                 pass
             case "prepare":
                 self._executor.prepare()
-            case "prepare_validation":
-                os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-                activate_profile(core_count=1)
-                self._executor = ValidationExecutor(self._manifest, self._stage)
+            case "prepare_inference":
+                os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))  # Later threads inherit it.
+                options = msgspec.msgpack.decode(envelope.payload, type=InferenceOptions)
+                self._executor = InferenceExecutor(self._manifest, self._stage, options)
                 self._executor.prepare()
             case "abort_step":
                 self._executor.abort_step()

@@ -7,8 +7,8 @@ import msgspec
 import numpy as np
 import torch
 
+from livestage.compute.inference import compute_forecast_metrics
 from livestage.compute.model import Batch, Metrics, PipelineModel, Tensors
-from livestage.compute.validation import compute_forecast_metrics
 from livestage.forecasting.windows import WindowOptions, build_window_batch
 from livestage.protocol.errors import InvalidInputError
 

@@ -133,9 +133,13 @@ def decode_batch(payload: bytes) -> "dict[str, NDArray[Any]]":
     return safetensors.numpy.load(payload)
 
 
-def validate_batch(payload: bytes | memoryview, schema: Mapping[str, TensorSchema]) -> int:
+def validate_batch(
+    payload: bytes | memoryview, schema: Mapping[str, TensorSchema], allows_subset: bool = False
+) -> int:
     """Return the row count of `payload`, or raise `InvalidInputError` if it does not match `schema`."""
     tensors = _parse_tensors(payload)
+    if allows_subset and tensors.keys() <= schema.keys():
+        schema = {name: schema[name] for name in tensors}
     if tensors.keys() != schema.keys():
         raise InvalidInputError(
             f"batch: tensor names are {_quote(sorted(tensors))}, expected {sorted(schema)}"

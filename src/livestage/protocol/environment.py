@@ -26,7 +26,7 @@ class Lane(enum.Enum):
     DISK_READ = "disk_read"
     INSTALLATION = "installation"
     """Loading the code of a revision."""
-    VALIDATION = "validation"
+    INFERENCE = "inference"
     ROLLBACK_DISK = "rollback_disk"
     """The write of a rollback's step record, which is a whole state."""
 

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, Literal, NamedTuple, Protocol
 
 from livestage.protocol.digests import Buffer
+from livestage.protocol.inference import InferenceOptions
 from livestage.protocol.records import Revision, StepSpec
 from livestage.protocol.revisions import Proposal
 from livestage.protocol.state import StageExecutor, StateImage
@@ -92,7 +93,9 @@ class Installations(Protocol):
     def load_standby(self, image: StateImage) -> None:
         """Raise `ModelError` if the newest standby cannot continue from `image`."""
 
-    def create_validation_executor(self, revision: Revision | None, stage: int) -> SupervisedExecutor:
+    def create_inference_executor(
+        self, revision: Revision | None, stage: int, options: InferenceOptions
+    ) -> SupervisedExecutor:
         """Return one with only forward passes, in evaluation mode. `prepare` starts its only process."""
 
 

@@ -14,7 +14,7 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 from msgspec import Meta, Struct
 
-from livestage.protocol import messages, replication, trace, validation
+from livestage.protocol import inference, messages, replication, trace
 from livestage.protocol.config_files import format_value, split_validation_error
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
@@ -82,7 +82,7 @@ def list_message_types() -> list[type[Message]]:
         message_type
         for message_type in types
         if message_type.__module__
-        in (messages.__name__, replication.__name__, trace.__name__, validation.__name__)
+        in (messages.__name__, replication.__name__, trace.__name__, inference.__name__)
         and message_type not in (Message, BulkMessage)
     ]
 

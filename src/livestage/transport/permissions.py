@@ -1,6 +1,6 @@
 """Which message types each certificate role may send."""
 
-from livestage.protocol import messages, replication, trace, validation
+from livestage.protocol import inference, messages, replication, trace
 from livestage.protocol.messages import Message
 from livestage.transport.frames import COORDINATOR_ONLY_TYPES, list_message_types
 from livestage.transport.identity import CertificateRole
@@ -18,7 +18,7 @@ PERMITTED_TYPES: dict[CertificateRole, frozenset[type[Message]]] = {
             messages.ReadRequest,
             messages.ReadResponse,
             trace.TraceRequest,
-            validation.ValidationRequest,
+            inference.InferenceRequest,
         }
     ),
 }

@@ -12,17 +12,18 @@ from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import Revision
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.trace import TraceEvent, TraceRequest, TraceResponse
-from livestage.protocol.validation import ValidationRequest
 from livestage.storage.revocation_file import read_revocations
 from livestage.storage.witness_file import read_witness
 from livestage.storage.worker_disk import open_worker_disk
 from livestage.worker import actions
 from livestage.worker.actions import Action, ComputeTask, DiskTask, Event, StopExecutor, Task, TaskFinished
+from livestage.worker.inference_server import INFERENCE_MESSAGE_TYPES, InferenceServer
 from livestage.worker.machine import WorkerMachine
 from livestage.worker.trace_recorder import TraceRecorder
-from livestage.worker.validation_server import ValidationServer
 
-_DATA_MESSAGE_TYPES = frozenset({PinRequest, ReadRequest, RecordOffer, TraceRequest, ValidationRequest})
+_DATA_MESSAGE_TYPES = (
+    frozenset({PinRequest, ReadRequest, RecordOffer, TraceRequest}) | INFERENCE_MESSAGE_TYPES
+)
 
 
 class Worker:
@@ -56,7 +57,9 @@ class Worker:
         self._executor: SupervisedExecutor | None = None
         self._queue_task = queue_task
         self._trace = TraceRecorder()
-        self._validation = ValidationServer(environment, self.machine, installations, self.handle_event)
+        self._inference = InferenceServer(
+            environment, self.machine, installations, manifest.config.stage_count, self.handle_event
+        )
 
     @property
     def is_released(self) -> bool:
@@ -86,9 +89,8 @@ class Worker:
         now = self._environment.get_time()
         if type(message) in _DATA_MESSAGE_TYPES and not self.machine.may_serve_data(now):
             return  # Like a lost request, it is repeated or sent to another holder.
-        if type(message) is ValidationRequest:
-            if is_operator(sender):
-                self._validation.handle_request(sender, message)
+        if type(message) in INFERENCE_MESSAGE_TYPES:
+            self._inference.handle_message(sender, message)
         elif type(message) is not TraceRequest:
             self._trace.record_receive(sender, message, now)
             self.handle_event(actions.MessageReceived(sender, message))
@@ -104,7 +106,7 @@ class Worker:
     def _handle_tick(self) -> None:
         self._environment.call_later(TIMEOUTS.tick_s, self._handle_tick)
         self.handle_event(actions.Ticked())
-        self._validation.handle_tick()
+        self._inference.handle_tick()
 
     def _perform_actions(self, requested: list[Action]) -> None:
         environment = self._environment

@@ -1,11 +1,13 @@
-"""One stage's forward passes in evaluation mode, in float32 whatever approximations the job trains with."""
+"""One stage's forward passes in evaluation mode, without the approximations that the job trains with."""
 
 import contextlib
+import dataclasses
 import re
 from collections.abc import Iterator, Mapping
 from typing import Any
 
 import msgspec
+import safetensors.numpy
 import torch
 from torch import nn
 from torch.utils._python_dispatch import TorchDispatchMode
@@ -31,18 +33,25 @@ from livestage.compute.step.passes import MODEL_CODE_LOCK, BuiltStage, Phase, St
 from livestage.compute.tensors import PayloadLayout, read_tensor_bytes
 from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.inference import TENSOR_EXTENSION_CODE, TENSOR_NAME, InferenceOptions, ResultKind
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import StepSpec
 from livestage.protocol.releases import resolve_import_seeds
 from livestage.protocol.state import StateImage
 from livestage.protocol.validation import LOSS_NAME, MAX_METRIC_COUNT, METRIC_NAME_PATTERN, MetricSums
 from livestage.storage.state_layout import TensorKind
+from livestage.transport.frames import MAX_PAYLOAD_BYTES
+
+MAX_BATCH_OUTPUT_BYTES = MAX_PAYLOAD_BYTES - (1 << 20)
+"""The microbatches' outputs travel in one message, with a header for each."""
 
 
-class ValidationExecutor(TorchStageExecutor):
-    """A step is one batch's forward passes. In the last stage, each returns encoded `MetricSums`."""
+class InferenceExecutor(TorchStageExecutor):
+    """A step is one batch's forward passes. In the last stage, each returns an encoded `ResultKind`."""
 
-    def __init__(self, manifest: JobManifest, stage: int) -> None:
+    def __init__(self, manifest: JobManifest, stage: int, options: InferenceOptions) -> None:
+        self._options = options
+        self._output_bytes = 0
         config = msgspec.structs.replace(
             manifest.config, matmul_precision="float32", uses_import_seeds=resolve_import_seeds(manifest)
         )
@@ -117,6 +126,11 @@ class ValidationExecutor(TorchStageExecutor):
         if (contract := self.built.state.contract) is not None:
             contract.reset_scratch_attributes()
         seed = derive_seed(self._config, Phase.HOST, self._stage, spec.step)
+        gradients, quantized_weights = self.built.gradients, self.built.state.quantized_weights
+        if self._options.matmul_precision == "int8" and gradients.mode.quantized_weights is None:
+            gradients.set_quantized_weights(quantized_weights)  # In `load`, this would prolong the pin.
+            quantized_weights.bind_parameters(self.module.parameters())
+        self._output_bytes = 0
         self._passes = _ForwardPasses(
             self.built,
             spec,
@@ -124,10 +138,18 @@ class ValidationExecutor(TorchStageExecutor):
             SubstitutedInputs(seed, spec.step),
             self._trained_paths,
             self._other_tensors,
+            self._options.result_kind,
         )
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
-        return self.passes.forward(index, activation)
+        output = self.passes.forward(index, activation)
+        self._output_bytes += len(output)
+        if self._output_bytes > MAX_BATCH_OUTPUT_BYTES:
+            raise InvalidInputError(
+                f"the outputs of stage {self._stage} for a batch of {self.passes.spec.row_count} rows exceed "
+                f"{MAX_BATCH_OUTPUT_BYTES} bytes; use smaller batches"
+            )
+        return output
 
 
 def _hash_tensor(tensor: torch.Tensor) -> bytes:
@@ -167,10 +189,12 @@ class _ForwardPasses(StepPasses):
         host_inputs: SubstitutedInputs,
         trained_paths: list[str],
         other_tensors: Mapping[str, torch.Tensor],
+        result_kind: ResultKind,
     ) -> None:
-        """Both of the last two are paths from the `PipelineModel`, which has a copy in every stage."""
+        """The paths start at the `PipelineModel`, which has a copy in every stage."""
         super().__init__(stage, spec, 0, batch, host_inputs)
         self._rules = self._rules._replace(is_validation=True)
+        self._result_kind = result_kind
         self._has_other_tensors = bool(other_tensors)
         self._own_paths = dict.fromkeys(trained_paths, stage.index)
         self._writers: dict[str, int] = {}
@@ -209,7 +233,7 @@ class _ForwardPasses(StepPasses):
             self._microbatches.clear()
             self._check_reads()
             return payload
-        sums: MetricSums = {}
+        result = msgspec.msgpack.encode({})
         if declares_loss_weight(model) or index == self.spec.microbatch_count - 1:
             parts = [(item.output, item.rows) for item in self._microbatches.values()]
             output, batch = parts[0] if len(parts) == 1 else join_outputs(parts, self._row_counts)[0]
@@ -218,9 +242,33 @@ class _ForwardPasses(StepPasses):
                 self.run_model_code(Phase.LOSS, index),
                 self._uses if self._has_other_tensors else contextlib.nullcontext(),
             ):
-                sums = _compute_sums(model, output, batch)
+                result = msgspec.msgpack.encode(self._compute_result(output, batch))
         self._check_reads()
-        return msgspec.msgpack.encode(sums)
+        return result
+
+    def _compute_result(self, output: Any, batch: Mapping[str, torch.Tensor]) -> object:
+        model = self._stage.model
+        if self._result_kind is ResultKind.METRICS:
+            return _compute_sums(model, output, batch)
+        if self._result_kind is ResultKind.FORECAST and hasattr(model, "get_forecast"):
+            output = model.get_forecast(output)
+        return _convert_output(output)
+
+
+def _convert_output(value: object) -> object:
+    """Return what `decode_output` reads. An object that is no data, such as a cache, becomes `None`."""
+    if isinstance(value, torch.Tensor):
+        tensor = value.detach().to_dense()
+        array = (tensor.float() if tensor.dtype is torch.bfloat16 else tensor).numpy(force=True)
+        data = safetensors.numpy.save({TENSOR_NAME: array.copy()})
+        return msgspec.msgpack.Ext(TENSOR_EXTENSION_CODE, data)
+    if isinstance(value, Mapping):
+        return {key if type(key) is int else str(key): _convert_output(item) for key, item in value.items()}
+    if dataclasses.is_dataclass(value):
+        return {item.name: _convert_output(getattr(value, item.name)) for item in dataclasses.fields(value)}
+    if isinstance(value, tuple | list):
+        return list(map(_convert_output, value))
+    return value if type(value) in (bool, int, float, str) else None
 
 
 def _compute_sums(model: PipelineModel, output: Any, batch: Mapping[str, torch.Tensor]) -> MetricSums:

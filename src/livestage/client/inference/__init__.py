@@ -1,0 +1,1 @@
+"""Forward passes of one committed step on the fleet. See journal/fleet-inference.md."""
