@@ -31,7 +31,12 @@ class Scores:
 
 @pytest.mark.parametrize(
     "job",
-    [create_job(), create_job(stage_count=1), create_job(matmul_precision="int8"), create_named_job("Tied")],
+    [
+        create_job(),
+        create_job(stage_count=1),
+        replace(create_job(), matmul_precision="int8"),
+        create_named_job("Tied"),
+    ],
     ids=["three-stages", "one-stage", "trained-in-int8", "tied"],
 )
 def test_outputs_equal_those_of_the_unsplit_model(tmp_path, job):
@@ -40,9 +45,10 @@ def test_outputs_equal_those_of_the_unsplit_model(tmp_path, job):
         np.testing.assert_array_equal(decode_output(result), run_unsplit(model, unsplit, batch)[0])
 
 
-def test_language_model_returns_a_dict_and_int8_approximates_it(tmp_path):
-    from tests.compute.pretrained import create_token_batch
+def test_language_model_returns_a_dict_and_int8_approximates_it(tmp_path, monkeypatch):
+    from tests.compute.pretrained import SIZES, create_token_batch
 
+    monkeypatch.setitem(SIZES, "hidden_size", 32)
     job, batch = replace(LANGUAGE_JOB, options={"architecture": "llama"}), create_token_batch(0)
     (result,), model, unsplit = train_and_run(job, [batch], tmp_path, OPTIONS)
     expected = run_unsplit(model, unsplit, batch)[0].logits.numpy()

@@ -16,6 +16,7 @@ from torch.utils._pytree import tree_leaves
 from livestage.compute.contract.errors import ContractError
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.guards.host_inputs import SubstitutedInputs
+from livestage.compute.int8_layers import quantize_linear_layers
 from livestage.compute.model import Metrics, PipelineModel
 from livestage.compute.partition.building import iterate_tensors
 from livestage.compute.partition.evaluation_mode import set_evaluation_mode
@@ -105,6 +106,8 @@ class InferenceExecutor(TorchStageExecutor):
         ]
         with MODEL_CODE_LOCK:
             set_evaluation_mode(module)
+        if self._options.matmul_precision == "int8":
+            quantize_linear_layers(module)
         self._create_contract()  # Its snapshot has the evaluation mode.
 
     def _discard_unexported_state(self) -> None:
@@ -126,10 +129,6 @@ class InferenceExecutor(TorchStageExecutor):
         if (contract := self.built.state.contract) is not None:
             contract.reset_scratch_attributes()
         seed = derive_seed(self._config, Phase.HOST, self._stage, spec.step)
-        gradients, quantized_weights = self.built.gradients, self.built.state.quantized_weights
-        if self._options.matmul_precision == "int8" and gradients.mode.quantized_weights is None:
-            gradients.set_quantized_weights(quantized_weights)  # In `load`, this would prolong the pin.
-            quantized_weights.bind_parameters(self.module.parameters())
         self._output_bytes = 0
         self._passes = _ForwardPasses(
             self.built,

@@ -1,0 +1,31 @@
+"""int8 products for a module whose weights no longer change. A holder and a snapshot get the same bits."""
+
+import functools
+
+import torch
+from torch import nn
+
+from livestage.compute.numerics.int8 import QuantizedWeight
+from livestage.compute.step.linear import MIN_INT8_FEATURE_COUNT
+
+
+def quantize_linear_layers(module: nn.Module) -> None:
+    """Replace the `forward` of each large `nn.Linear`, frozen or not. Its first call quantizes the weight."""
+    for layer in module.modules():
+        if type(layer) is not nn.Linear:
+            continue
+        weight = layer._parameters.get("weight")
+        if (
+            weight is not None
+            and weight.dtype is torch.float32
+            and min(weight.shape) >= MIN_INT8_FEATURE_COUNT
+        ):
+            vars(layer)["forward"] = functools.partial(_run_linear, layer, QuantizedWeight(*weight.shape))
+
+
+def _run_linear(layer: nn.Linear, quantized: QuantizedWeight, input: torch.Tensor) -> torch.Tensor:
+    is_supported = input.dtype is torch.float32 and input.layout is torch.strided and not input.is_nested
+    if not is_supported or input.shape[-1:] != layer.weight.shape[1:] or torch.is_autocast_enabled("cpu"):
+        return nn.functional.linear(input, layer.weight, layer.bias)
+    quantized.quantize_stale_rows(layer.weight)
+    return quantized.compute_output(input, layer.bias)
