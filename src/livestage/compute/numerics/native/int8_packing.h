@@ -60,6 +60,12 @@ struct PackedWeight {
 // Quantizes one panel of a weight. `values` has the rows of that panel.
 void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& target);
 
+// The two halves of `pack_weight_panel`. `integers` has contiguous rows, with UNSIGNED_OFFSET added.
+void quantize_weight_rows(const float* values, int64_t row_count, int64_t depth, uint8_t* integers,
+                          float* scales);
+void pack_quantized_panel(const uint8_t* integers, const float* scales, int64_t panel,
+                          const PackedWeight& target);
+
 // Stores `count` values of a matrix, from the element at `offset` on.
 using ValueWriter = std::function<void(int64_t offset, int64_t count)>;
 
