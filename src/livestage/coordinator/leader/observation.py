@@ -82,7 +82,6 @@ def observe_shards(roster: Roster, stage: int, holders: list[WorkerState], assig
         name = worker.member.name
         server = roster.servers[name]
         server.usual_busy_s = times_s.get(name, 0.0)
-        server.lasting_slowdown = assignments.speeds.get_lasting_slowdown(worker)
         server.has_shard, server.is_departing = name in needed_holders, assignments.is_departing(name)
         server.is_late |= assignments.is_avoided(name)
 

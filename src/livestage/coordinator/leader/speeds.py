@@ -23,9 +23,9 @@ class Speeds:
         self._fleet = fleet
         self._speeds: dict[str, HolderSpeed] = {}
         self._microbatch_count = 0.0
-        self._slowdowns: dict[tuple[str, int], deque[float]] = {}
-        """By name and epoch."""
-        self._lasting_slowdowns: dict[tuple[str, int], float] = {}
+        self._slowdowns: dict[str, deque[float]] = {}
+        """They stay with a server that leaves its stage."""
+        self._lasting_slowdowns: dict[str, float] = {}
         self._sample_time = -math.inf
 
     def estimate_step_times(self, holders: Iterable[WorkerState], shard_count: int = 1) -> dict[str, float]:
@@ -36,9 +36,9 @@ class Speeds:
             if (name := worker.member.name) in self._speeds
         }
 
-    def get_lasting_slowdown(self, worker: WorkerState) -> float | None:
+    def get_lasting_slowdown(self, name: str) -> float | None:
         """Return its median time of the last minutes, in times of its stage's second fastest holder."""
-        return self._lasting_slowdowns.get((worker.member.name, worker.member.epoch))
+        return self._lasting_slowdowns.get(name)
 
     def handle_commit(self, spec: StepSpec, now: float) -> None:
         if not spec.is_sharded:
@@ -52,17 +52,17 @@ class Speeds:
 
     def _sample_slowdowns(self) -> None:
         """Stages can differ in their work, so only the times within one stage are comparable."""
-        old_slowdowns, self._slowdowns = self._slowdowns, {}
+        self._slowdowns = {
+            name: item for name, item in self._slowdowns.items() if name in self._fleet.workers
+        }
         for stage in self._fleet.stages:
             times_s = self.estimate_step_times(stage.holders)
             base_s = max(sorted(times_s.values())[:2], default=0.0)
-            for member in (worker.member for worker in stage.holders if worker.member.name in times_s):
-                key = (member.name, member.epoch)
-                samples = old_slowdowns.get(key) or deque(maxlen=_MAX_LASTING_SAMPLE_COUNT)
-                samples.append((times_s[member.name] + TIMEOUTS.tick_s) / (base_s + TIMEOUTS.tick_s))
-                self._slowdowns[key] = samples
+            for name, time_s in times_s.items():
+                samples = self._slowdowns.setdefault(name, deque(maxlen=_MAX_LASTING_SAMPLE_COUNT))
+                samples.append((time_s + TIMEOUTS.tick_s) / (base_s + TIMEOUTS.tick_s))
         self._lasting_slowdowns = {
-            key: statistics.median_low(samples)
-            for key, samples in self._slowdowns.items()
+            name: statistics.median_low(samples)
+            for name, samples in self._slowdowns.items()
             if len(samples) >= _MIN_LASTING_SAMPLE_COUNT
         }

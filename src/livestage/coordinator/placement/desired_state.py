@@ -1,4 +1,4 @@
-"""What each stage has and lacks: enough effective members, spread over hosts and zones."""
+"""What each stage has and lacks: enough effective members, spread over hosts and zones, and fast ones."""
 
 import math
 from collections import Counter
@@ -21,6 +21,8 @@ class StagePlan:
         self.stage = stage = roster.stages[index]
         self.members = stage.list_staying_members()
         self.target = roster.holders_per_stage
+        self.fast_target = 0
+        """Its share of the fleet's fast servers, as far as commits wait for them."""
         self.sources = stage.get_live_holders()
         self.is_lost = roster.is_stage_lost(stage)
         self.awaited_count = len(find_replacement_delays(roster, stage))
@@ -39,11 +41,24 @@ class StagePlan:
     def has_vacancy(self) -> bool:
         return len(self.members) + self.awaited_count < self.target
 
+    @property
+    def lacks_speed(self) -> bool:
+        """Whether slow members lead in place of fast servers that are idle elsewhere."""
+        return self.fast_count + self.awaited_count < self.fast_target and self.fast_count < len(self.members)
+
+    @property
+    def has_slow_surplus(self) -> bool:
+        """Whether it needs all its fast members, so that only a slow one can be surplus."""
+        return self.fast_count <= self.fast_target and self.fast_count < len(self.members)
+
     def get_priority(self) -> tuple[bool, bool, float, int, int, int, int]:
         """Stages that would be lost come first, then those that would stop commits, each by deadline."""
         is_at_risk = not self.hosts and self.loss_s < math.inf
         deadline_s = self.loss_s if is_at_risk else self.stall_s if self.is_short else math.inf
-        counts = (len(self.hosts) * self.is_short, len(self.members), len(self.sources))
+        member_count = len(self.members)
+        if self.lacks_speed:
+            member_count = min(member_count, max(QUORUM_SIZE + 1, self.fast_count))
+        counts = (len(self.hosts) * self.is_short, member_count, len(self.sources))
         return not is_at_risk, not self.is_short, deadline_s, *counts, self.index
 
     def can_add_learner(self) -> bool:
@@ -51,7 +66,7 @@ class StagePlan:
 
     def needs_learner(self) -> bool:
         is_below_target = len(self.effective) + self.awaited_count < self.target
-        return is_below_target or (self.is_short and not self.awaited_count)
+        return is_below_target or self.lacks_speed or (self.is_short and not self.awaited_count)
 
     def keeps_quorum_without(self, server: Server) -> bool:
         return self.hosts[server.host] > 1 or len(self.hosts) > QUORUM_SIZE
@@ -83,6 +98,7 @@ class StagePlan:
 
     def _count_members(self) -> None:
         self.effective = [server for server in self.members if server.is_effective]
+        self.fast_count = sum(server.is_fast for server in self.members)
         self.hosts = Counter(server.host for server in self.effective)
         self.is_short = len(self.hosts) < QUORUM_SIZE
         """Whether commits would wait even if every learner became a holder."""
@@ -132,6 +148,10 @@ def create_plans(roster: Roster) -> list[StagePlan]:
     That stage cannot use such a server, but can take one of the other's. P4's 30 s do not fit both copies.
     """
     plans = [StagePlan(roster, index) for index in range(len(roster.stages))]
+    fast_count = sum(p.fast_count + p.awaited_count for p in plans)
+    fast_count += sum(server.is_fast for server in list_spares(roster) if server.is_staying)
+    for plan in plans:
+        plan.fast_target = min(roster.leading_count, plan.target, fast_count // len(plans))
     free_hosts = {server.host for server in list_spares(roster) if server.is_staying}
     free_hosts = free_hosts or {host for p in plans if p.is_short for host in p.hosts if p.hosts[host] > 1}
     worker_counts = Counter(server.host for server in roster.servers.values() if server.is_live)

@@ -61,7 +61,8 @@ def list_surplus(roster: Roster) -> Iterator[Server]:
             continue
         if len(plan.effective) >= plan.target:
             learners = [server for server in plan.stage.learners if server.is_live]
-            kept = [s for s in learners if s.is_staying and s.is_reliable and plan.improves_spread(s)][:1]
+            useful = (s for s in learners if plan.improves_spread(s) or (s.is_fast and plan.has_slow_surplus))
+            kept = [server for server in useful if server.is_staying and server.is_reliable][:1]
             yield from (server for server in learners if server not in kept)
             yield from (s for s in plan.sources if s.has_disk_error and s.member.drain is None)
         if len(plan.members) > plan.target:
@@ -89,13 +90,14 @@ def _choose_server(
     best: Server | None = None
     best_cost: tuple[float, ...] = (math.inf,)
     for server in sorted(spares, key=lambda spare: spare.disk_stage != plan.index):
-        if (0, 0.0, False, False, *(crowding := plan.get_crowding(server))) >= best_cost:
+        misfit = (plan.lacks_speed and not server.is_fast, *plan.get_crowding(server))
+        if (0, 0.0, False, False, *misfit) >= best_cost:
             continue
         owner = plan if server.disk_stage is None or roster.can_create_state else plans[server.disk_stage]
         is_reserved = owner.stage.is_short_of_holders() and server.host not in owner.hosts
         if owner is not plan and is_reserved and owner.is_short >= plan.is_short:
             continue  # Commits wait for its stage, of which it has a part.
-        cost = (*_get_risk(plan, server), *crowding)
+        cost = (*_get_risk(plan, server), *misfit)
         if cost < best_cost and _is_acceptable(plan, server):
             best, best_cost = server, cost
         if not any(best_cost):
@@ -120,7 +122,7 @@ def _choose_for_spread(
     is_crowded = is_steady and any(any(plan.get_crowding(server)) for server in plan.effective)
     if roster.is_step_blocked or not is_crowded or any(server.is_live for server in plan.stage.learners):
         return None
-    reliable = (s for s in spares if s.live_s >= TIMEOUTS.trend_s and s.is_reliable)
+    reliable = (s for s in spares if s.live_s >= TIMEOUTS.trend_s and s.is_reliable and s.is_fast)
     best = min(reliable, key=plan.get_crowding, default=None)
     return best if best is not None and plan.improves_spread(best) else None
 
@@ -130,7 +132,8 @@ def _is_acceptable(plan: StagePlan, server: Server) -> bool:
     if len(plan.lagging) > MAX_LAGGING_LEARNERS and _get_risk(plan, server)[0]:
         return False
     if not plan.is_short:
-        return not server.is_cooling_down if plan.has_vacancy else server.is_reliable
+        is_better = server.is_reliable and (server.is_fast or len(plan.effective) < plan.target)
+        return not server.is_cooling_down if plan.has_vacancy else is_better
     if server.is_cooling_down and plan.hosts and plan.stall_s > 0:
         return False
     return server.host not in plan.hosts and (server.is_dialable or count_hosts(plan.members) < QUORUM_SIZE)
@@ -154,6 +157,15 @@ def _list_offered_members(roster: Roster, donor: StagePlan, taker: StagePlan) ->
     offered = _list_idle_learners(roster, donor, taker) if taker.is_short and not taker.is_lost else []
     if taker.is_short or (taker.has_vacancy and len(donor.effective) >= len(taker.members) + 2):
         offered += filter(donor.keeps_quorum_without, donor.effective)
+    elif taker.lacks_speed and donor.fast_count > max(donor.fast_target, QUORUM_SIZE + 1):
+        # One move at a time, since the donor takes a slow member in return.
+        is_steady = taker.members == taker.stage.holders and not (
+            taker.stage.learners or donor.stage.learners
+        )
+        measured = (
+            server for server in donor.effective if is_steady and server.is_fast and server.lasting_slowdown
+        )
+        offered += filter(donor.keeps_quorum_without, measured)
     elif taker.target > roster.holders_per_stage and len(taker.members) == QUORUM_SIZE:
         offered += (server for server in donor.effective if donor.hosts[server.host] > 1)
     return [server for server in offered if server.member.stage == donor.index]
@@ -195,7 +207,8 @@ def _rank_holder(roster: Roster, plan: StagePlan, server: Server) -> tuple[objec
     member, is_behind = server.member, server.version < roster.head - 1
     defects = (not server.is_effective, not server.has_reached_neighbors, server.is_departing)
     history = (not member.is_permanent, member.failure_count, member.replica_index)
-    return defects, plan.get_crowding(server), is_behind, server.is_late, history
+    is_replaced = plan.has_slow_surplus and not server.is_fast
+    return defects, is_replaced, plan.get_crowding(server), is_behind, server.is_late, history
 
 
 def _rank_member(taker: StagePlan, donor: StagePlan, server: Server) -> tuple[int, ...]:
@@ -204,4 +217,5 @@ def _rank_member(taker: StagePlan, donor: StagePlan, server: Server) -> tuple[in
     loss = (server.is_staying and not server.is_deferred, -len(donor.effective), member.role is Role.HOLDER)
     use = (server.has_reached_neighbors, not server.is_departing)
     level, _, is_unprobed, _ = _get_risk(taker, server)
-    return level, is_unprobed, *loss, *use, new[0] - old[0], new[1] - old[1], -member.replica_index
+    is_missed = server.is_fast and donor.has_slow_surplus and not taker.is_short
+    return level, is_unprobed, is_missed, *loss, *use, new[0] - old[0], new[1] - old[1], -member.replica_index

@@ -15,6 +15,9 @@ from livestage.protocol.errors import InvariantError
 from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.quorum import QUORUM_SIZE, get_host
 
+MAX_FAST_SLOWDOWN = 1.7
+"""About where a second shard on a fast holder ends a step earlier."""
+
 
 class Failure(NamedTuple):
     """A server's last assignment that ended because of the server."""
@@ -90,6 +93,11 @@ class Server:
         """Whether the stage can count on this member."""
         has_problem = self.has_disk_error or self.is_stalled or self.is_slow
         return self.is_live and self.member.drain is None and not has_problem
+
+    @property
+    def is_fast(self) -> bool:
+        """True until measurements show otherwise."""
+        return (self.lasting_slowdown or 0.0) <= MAX_FAST_SLOWDOWN
 
     @property
     def is_stateless_learner(self) -> bool:
