@@ -28,7 +28,7 @@ class Speeds:
         self._lasting_slowdowns: dict[str, float] = {}
         self._sample_time = -math.inf
 
-    def estimate_step_times(self, holders: Iterable[WorkerState], shard_count: int = 1) -> dict[str, float]:
+    def estimate_step_times(self, holders: Iterable[WorkerState], shard_count: float = 1) -> dict[str, float]:
         """Return the time of each measured holder for a step in which it computes `shard_count` shards."""
         return {
             name: self._speeds[name].estimate_step_s(self._microbatch_count, shard_count)

@@ -4,7 +4,7 @@ Each step's assignment applies the rule to the stored replica indexes. The resul
 so that a new leader derives the same assignment.
 """
 
-import statistics
+import math
 from collections.abc import Callable, Mapping, Sequence
 
 from livestage.coordinator.placement.roster import Roster
@@ -39,7 +39,7 @@ def rank_slots(slots: Sequence[str], times_s: Mapping[str, float], fast_counts: 
 
 
 def find_slow_holders(
-    names: Sequence[str], leading_count: int, estimate_times_s: Callable[[int], Mapping[str, float]]
+    names: Sequence[str], leading_count: int, estimate_times_s: Callable[[float], Mapping[str, float]]
 ) -> list[str]:
     """Return those of the leading holders `names` without which a step ends earlier.
 
@@ -51,18 +51,14 @@ def find_slow_holders(
     ranked = sorted(names, key=times_s.__getitem__)
 
     def estimate_stage_s(holder_count: int) -> float:
-        shard_count, extra_count = divmod(leading_count, holder_count)
-        slowest_s = estimate_times_s(shard_count)[ranked[holder_count - 1]]
-        if not extra_count:
-            return slowest_s
-        loaded_times_s = estimate_times_s(shard_count + 1)
-        return max(slowest_s, statistics.fmean(loaded_times_s[name] for name in ranked[:holder_count]))
+        """Holders take turns with a few further shards, which then delay every second step."""
+        return estimate_times_s(math.ceil(2 * leading_count / holder_count) / 2)[ranked[holder_count - 1]]
 
-    count = min(range(len(names), QUORUM_SIZE - 1, -1), key=estimate_stage_s, default=len(names))
-    is_gain = count < len(names) and is_faster(
-        estimate_stage_s(count), estimate_stage_s(len(names)), TIMEOUTS.tick_s
-    )
-    return ranked[count:] if is_gain else []
+    count = len(names)
+    for lower_count in range(count - 1, QUORUM_SIZE - 1, -1):
+        if is_faster(estimate_stage_s(lower_count), estimate_stage_s(count), TIMEOUTS.tick_s):
+            count = lower_count
+    return ranked[count:]
 
 
 def arrange_slots(roster: Roster, can_exchange: bool) -> None:
