@@ -350,7 +350,7 @@ class Direction(enum.IntEnum):
 
 
 class Subscribe(Message, frozen=True):
-    """Requests the streams of `step` and `step + 1`."""
+    """Requests the streams of `step` and `step + 1`, or a shard's stream of `step` alone if steps overlap."""
 
     source_stage: int
     direction: Direction
@@ -365,11 +365,14 @@ class Subscribe(Message, frozen=True):
     stream: int = MAIN_STREAM
     is_secondary: bool = False
     """The recipient only races with the subscriber's first source."""
+    slot: int = 0
+    """Two overlapping steps have independent subscriptions to a shard's stream, in slots `step % 2`."""
 
 
 class Unsubscribe(Message, frozen=True):
     direction: Direction
     stream: int = MAIN_STREAM
+    slot: int = 0
 
 
 class AnnounceRequest(Message, frozen=True):
@@ -377,6 +380,7 @@ class AnnounceRequest(Message, frozen=True):
     stream: int = MAIN_STREAM
     step: int = 0
     """A worker has a shard's stream of only some steps, so it announces this step alone."""
+    slot: int = 0
 
 
 class Announce(Message, frozen=True):
@@ -391,6 +395,7 @@ class Announce(Message, frozen=True):
     is_waiting_for_input: bool
     """The sender has computed all that it can, so a delay is not its own."""
     stream: int = MAIN_STREAM
+    slot: int = 0
 
 
 class StreamPayload(Message, frozen=True):
@@ -455,6 +460,7 @@ class GradientInventory(Message, frozen=True):
 
     request_count: int
     parts: tuple[GradientPart, ...]
+    step: int = 0
 
 
 # From a learner or an operator's client to a source.

@@ -40,6 +40,7 @@ class _Plan(NamedTuple):
 
 class GradientFetcher:
     def __init__(self, context: StageContext) -> None:
+        self.has_silent_source = False
         self._context = context
         self._plan: _Plan | None = None
         self._sources: dict[GradientPart, str | None] = {}
@@ -95,7 +96,7 @@ class GradientFetcher:
     def stop(self) -> None:
         if self._plan is not None:
             self._set_sources(self._plan, {})
-        self._plan, self._context.report.has_silent_gradient_source = None, False
+        self._plan, self.has_silent_source = None, False
 
     def accept_part(self, sender: str, step: int, part: GradientPart) -> bool:
         """Return whether `part` is missing, and `sender` may supply it."""
@@ -116,7 +117,7 @@ class GradientFetcher:
     def handle_tick(self, is_awaited: bool) -> None:
         """`is_awaited` is false during the worker's first shard, when its peers have no parts either."""
         plan, outbox = self._plan, self._context.outbox
-        self._context.report.has_silent_gradient_source = any(
+        self.has_silent_source = any(
             self._probes.is_silent(name, outbox.now) for name in _group_parts(self._sources)
         )
         if plan is None or not self._sources or not is_awaited:

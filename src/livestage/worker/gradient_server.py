@@ -56,7 +56,7 @@ class GradientServer:
             self.send_parts(view, outputs)
         elif sender in self._members:
             parts = tuple(_list_parts(sender, message, view, outputs))
-            self._context.outbox.send(sender, GradientInventory(message.request_count, parts))
+            self._context.outbox.send(sender, GradientInventory(message.request_count, parts, message.step))
 
     def send_parts(self, view: View, outputs: Mapping[int, StepOutputs]) -> None:
         for name, requester in self._requesters.items():

@@ -40,10 +40,11 @@ class _Subscriber:
 
 
 class Publication:
-    def __init__(self, context: StageContext, direction: Direction, stream: int) -> None:
+    def __init__(self, context: StageContext, direction: Direction, stream: int, slot: int = 0) -> None:
         self._context = context
         self._direction = direction
         self._stream = stream
+        self._slot = slot
         self._subscribers: dict[str, _Subscriber] = {}
         """A request can precede the view that lists its sender."""
         self._peers: list[str] = []
@@ -141,6 +142,8 @@ class Publication:
                 subscriber.index = len(payloads)
             if subscriber.index < outputs.get_stream_length(self._stream):
                 return
+            if self._stream != MAIN_STREAM and outputs.has_update_delay:
+                return  # The other slot has the next step.
             subscriber.step, subscriber.index = step + 1, 0
 
     def _is_withheld(self, name: str, outputs: StepOutputs) -> bool:
@@ -171,4 +174,5 @@ class Publication:
             count,
             is_waiting,
             self._stream,
+            self._slot,
         )

@@ -7,6 +7,7 @@ to operators, gradients to the members only, and `publication.py` sends tensors 
 from livestage.protocol import messages
 from livestage.protocol.environment import is_operator
 from livestage.protocol.errors import CorruptDataError, check_invariant
+from livestage.protocol.executors import STEP_SLOT_COUNT
 from livestage.protocol.job import MAX_SHARD_COUNT
 from livestage.protocol.messages import MAIN_STREAM, NO_VERSION, CopyProgress, Direction, Message, View, Vote
 from livestage.protocol.records import StageCommit
@@ -33,8 +34,9 @@ from livestage.worker.stage_builder import BuildTask, StageBuilder
 from livestage.worker.state_copy import CopyPhase
 from livestage.worker.state_keeper import StateKeeper
 from livestage.worker.step_inputs import StepInputs
+from livestage.worker.step_outputs import StreamKey
 from livestage.worker.step_run import RunPhase, StepRun
-from livestage.worker.step_tasks import RunPass, StepTask
+from livestage.worker.step_tasks import ApplyUpdate, RunPass, StepTask
 from livestage.worker.stepper import Stepper
 
 
@@ -51,8 +53,8 @@ class StageSession:
         self._backfill = Backfill(context, self._keeper.records, self._reader)
         self._rollback = RollbackLoader(context)
         self._inputs = StepInputs(context, self._keeper.records, self._reader, self._rollback)
-        self._publications: dict[tuple[int, Direction], Publication] = {}
-        self._gradient_server = GradientServer(context)
+        self._publications: dict[StreamKey, Publication] = {}
+        self._gradient_servers = [GradientServer(context) for _ in range(STEP_SLOT_COUNT)]
         self._last_vote: tuple[Vote | None, int, float] = (None, 0, 0.0)
         """With its term, and the time at which to repeat it."""
         self.handle_view(view)
@@ -67,7 +69,8 @@ class StageSession:
         self._rollback.set_target(view.rollback)
         self._keeper.reserved_disk_bytes = self._rollback.reserved_disk_bytes
         self._inputs.streams.handle_view(view)
-        self._gradient_server.handle_view(view)
+        for server in self._gradient_servers:
+            server.handle_view(view)
         for publication in self._publications.values():
             publication.handle_view(view)
         self._update_parts()
@@ -78,20 +81,22 @@ class StageSession:
                 self._inputs.relay.handle_request(sender, message, self.stepper)
             case messages.StreamPayload(self._context.stage) if sender in self.view.get_other_holders():
                 self._inputs.relay.handle_payload(message, self.stepper)
-                self._update_after_progress()
+                self._update_after_progress(message.step)
             case messages.StreamPayload() | messages.Announce():
                 self._inputs.streams.handle_message(sender, message, self.view, self.stepper)
                 # Only the main stream's reductions become outputs without a call to the executor.
-                if message.stream == MAIN_STREAM or not self._is_computing():
-                    self._update_after_progress()
+                if message.stream == MAIN_STREAM or not self._is_computing(message.step):
+                    self._update_after_progress(message.step)
             case messages.Subscribe() | messages.Unsubscribe() | messages.AnnounceRequest():
-                if (publication := self._find_publication(message.stream, message.direction)) is not None:
+                key = StreamKey(message.stream, message.direction, message.slot)
+                if (publication := self._find_publication(key)) is not None:
                     publication.handle_message(sender, message, self.stepper.outputs)
             case messages.GradientPayload() | messages.GradientInventory():
                 self._inputs.handle_gradient_message(sender, message, self.view, self.stepper)
-                self._update_after_progress()
+                self._update_after_progress(message.step)
             case messages.GradientRequest() | messages.GradientPoll():
-                self._gradient_server.handle_message(sender, message, self.view, self.stepper.outputs)
+                server = self._gradient_servers[message.step % STEP_SLOT_COUNT]
+                server.handle_message(sender, message, self.view, self.stepper.outputs)
             case messages.ReadRequest():
                 self._serve_range(sender, message)
             case messages.PinRequest() | messages.PinRelease():
@@ -116,12 +121,14 @@ class StageSession:
     def handle_task(self, event: TaskFinished) -> None:
         keeper, result = self._keeper, event.result
         match event.task:
+            case ApplyUpdate():
+                self.stepper.handle_task(event)
             case StepTask() as step_task:
                 self.stepper.handle_task(event)
-                if type(step_task) is not RunPass or not self._is_computing():
-                    self._update_after_progress()
-                elif publication := self._publications.get((step_task.stream, step_task.direction)):
-                    publication.send_payloads(self.stepper.outputs)
+                if type(step_task) is RunPass and self._is_computing(step_task.step):
+                    self._send_pass_output(step_task)
+                else:
+                    self._update_after_progress(step_task.step)
                 return
             case RecordTask():
                 keeper.records.handle_task(event, self.view)
@@ -215,6 +222,9 @@ class StageSession:
     def is_cut_off(self) -> bool:
         return self._inputs.streams.is_cut_off
 
+    def has_silent_gradient_source(self) -> bool:
+        return self._inputs.has_silent_gradient_source
+
     def find_unavailable_step(self) -> int:
         return self._inputs.find_unavailable_step(self.stepper)
 
@@ -231,12 +241,13 @@ class StageSession:
         first_step = max(checkpointer.base_version, self.view.retention_floor) + 1
         check_invariant(first_step > version or first_step in self.stepper.outputs, "outputs are retained")
 
-    def _find_publication(self, stream: int, direction: Direction) -> Publication | None:
+    def _find_publication(self, key: StreamKey) -> Publication | None:
         """It is created on the first request, since steps of earlier revisions can have other shards."""
-        context, key = self._context, (stream, direction)
+        context, (stream, direction, slot) = self._context, key
         is_at_end = context.is_last_stage if direction is Direction.FORWARD else context.is_first_stage
-        if key not in self._publications and not is_at_end and MAIN_STREAM <= stream < MAX_SHARD_COUNT:
-            publication = self._publications[key] = Publication(context, direction, stream)
+        is_valid = not is_at_end and MAIN_STREAM <= stream < MAX_SHARD_COUNT and 0 <= slot < STEP_SLOT_COUNT
+        if key not in self._publications and is_valid:
+            publication = self._publications[key] = Publication(context, direction, stream, slot)
             publication.handle_view(self.view)
             if (vote := self._last_vote[0]) is not None:
                 publication.record_vote(vote.step)
@@ -263,12 +274,19 @@ class StageSession:
         elif (version := self._keeper.pins.handle_message(peer, request, self.view)) is not None:
             self.discard_corrupt_state(version)
 
-    def _is_computing(self) -> bool:
-        return self.stepper.run is not None and self.stepper.run.phase is RunPhase.COMPUTING
+    def _is_computing(self, step: int) -> bool:
+        run, early_run = self.stepper.run, self.stepper.early_run
+        run = early_run if early_run is not None and early_run.step == step else run
+        return run is not None and run.phase is RunPhase.COMPUTING
 
-    def _update_after_progress(self) -> None:
+    def _send_pass_output(self, task: RunPass) -> None:
+        key = StreamKey(task.stream, task.direction, self.stepper.get_slot(task.step, task.stream))
+        if publication := self._publications.get(key):
+            publication.send_payloads(self.stepper.outputs)
+
+    def _update_after_progress(self, step: int) -> None:
         """Most events are a payload or a pass in the middle of a step, which can only add outputs."""
-        if self._is_computing():
+        if self._is_computing(step):
             self._send_outputs()
         else:
             self._update_parts()
@@ -307,7 +325,8 @@ class StageSession:
     def _send_outputs(self) -> None:
         for publication in self._publications.values():
             publication.send_payloads(self.stepper.outputs)
-        self._gradient_server.send_parts(self.view, self.stepper.outputs)
+        for server in self._gradient_servers:
+            server.send_parts(self.view, self.stepper.outputs)
 
     def _settle_step(self, run: StepRun) -> None:
         is_durable = self._keeper.records.store_record(run.record)

@@ -1,6 +1,7 @@
 """A worker's share of one sharded step: it computes shards, adds pieces, and loads all sums.
 
-Shards run one at a time, in the order of `Work.shards`. If that order changes, an interrupted shard later
+With an update delay, all shards run concurrently, and the order of `Work.shards` is their priority. Otherwise
+passes can write buffers, so shards run one at a time in that order. If it changes, an interrupted shard later
 starts again from the inputs that it has. Its outputs stay, since the repetition gives the same ones.
 """
 
@@ -20,9 +21,6 @@ from livestage.worker.context import StageContext
 from livestage.worker.pass_run import PassRun
 from livestage.worker.step_outputs import StepOutputs, StreamPair
 from livestage.worker.step_tasks import StepTask
-
-_MAX_QUEUED_CALLS = 3
-"""Enough to keep the executor busy. A sum that other holders wait for queues behind no more than these."""
 
 
 class Work(NamedTuple):
@@ -61,11 +59,12 @@ class ShardWork:
         self._sums = sums
         self._slice_count = outputs.spec.slice_count
         self._shards: dict[int, _Shard] = {}
-        self._executor_shard: int | None = None
+        self._open_shards: set[int] = set()
+        """Those whose passes the executor has begun, and still holds."""
         self._started_slices: set[int] = set()
         self._unloaded_slices: list[int] = []
         self._reductions: dict[int, Reduction] = {}
-        self._queued_count = self._shard_call_count = 0
+        self._shard_call_count = 0
         self._shard_calls_s = 0.0
         self.add_sums(sums)
 
@@ -75,10 +74,17 @@ class ShardWork:
 
     @property
     def is_finished(self) -> bool:
-        return self.find_current_shard() is None and self.sum_results.keys() >= set(self.work.slices)
+        has_shards = all(map(self._is_computed, self.work.shards))
+        return has_shards and self.sum_results.keys() >= set(self.work.slices)
 
-    def find_current_shard(self) -> int | None:
-        return next((shard for shard in self.work.shards if not self._is_computed(shard)), None)
+    def list_running_shards(self) -> list[int]:
+        """Leave out a shard that waits for another, since its streams would delay that one's."""
+        shards = []
+        for shard in self.work.shards:
+            shards.append(shard)
+            if not (self._outputs.has_update_delay or self._is_computed(shard)):
+                break
+        return shards
 
     def estimate_shard_s(self) -> float | None:
         """Return the executor's time for one whole shard, however many it has computed."""
@@ -102,21 +108,19 @@ class ShardWork:
 
     def forget_started_calls(self) -> None:
         """The executor has left the step, and begins it again."""
-        self._executor_shard, self._started_slices, self._queued_count = None, set(self.sum_results), 0
+        self._open_shards, self._started_slices = set(), set(self.sum_results)
         for shard in self._shards.values():
             shard.passes.started_count = shard.started_piece_count = 0
 
-    def start_calls(self) -> None:
-        while self._queued_count < _MAX_QUEUED_CALLS and (
-            task := self._take_sum_call(self._count_started_pieces())
+    def take_call(self, has_parent: bool) -> StepTask | None:
+        """Return the most urgent call whose inputs have arrived. Loading a sum needs the parent version."""
+        return (
+            self._take_sum_call(self._count_started_pieces(), has_parent)
             or self._take_shard_call()
-            or self._take_sum_call(None)
-        ):
-            self._queued_count += 1
-            self._context.outbox.start_task(task)
+            or self._take_sum_call(None, has_parent)
+        )
 
     def handle_task(self, event: TaskFinished) -> None:
-        self._queued_count -= 1
         if isinstance(event.task, step_tasks.RunPass | step_tasks.ComputePiece):
             self._shard_call_count += 1
             self._shard_calls_s += event.duration_s
@@ -148,15 +152,15 @@ class ShardWork:
         return shard in self.shard_results if self.work.needs_pieces else self._outputs.is_complete(shard)
 
     def _count_started_pieces(self) -> int | None:
-        """Return `None` unless the next call of the executor's shard is a piece."""
-        index = self._executor_shard
-        if index is None or index not in self.work.shards or self._is_computed(index):
-            return None
-        shard = self._shards[index]
-        has_next_piece = self.work.needs_pieces and shard.started_piece_count < self._slice_count
-        return shard.started_piece_count if shard.passes.has_started_all and has_next_piece else None
+        """Return those of the first shard whose next call is a piece, or `None` if there is none."""
+        for index in self.work.shards if self.work.needs_pieces else ():
+            if index in self._open_shards and not self._is_computed(index):
+                shard = self._shards[index]
+                if shard.passes.has_started_all and shard.started_piece_count < self._slice_count:
+                    return shard.started_piece_count
+        return None
 
-    def _take_sum_call(self, piece_count: int | None) -> StepTask | None:
+    def _take_sum_call(self, piece_count: int | None, has_parent: bool) -> StepTask | None:
         """A piece has two transfers ahead and a sum one, so sums trail the `piece_count` started pieces."""
         parts, shards = self._outputs.parts, range(self._outputs.spec.shard_count)
         for index in self.work.slices if parts else ():
@@ -165,13 +169,13 @@ class ShardWork:
             if index not in self._started_slices and all((shard, index) in parts for shard in shards):
                 self._started_slices.add(index)
                 return step_tasks.SumPieces(index, [parts[shard, index] for shard in shards])
-        if self._unloaded_slices and piece_count is None:
+        if has_parent and self._unloaded_slices and piece_count is None:
             index = self._unloaded_slices.pop(0)
             return step_tasks.LoadSum(index, parts[SUM_SHARD, index])
         return None
 
     def _take_shard_call(self) -> StepTask | None:
-        piece_count = self._slice_count * self.work.needs_pieces
+        piece_count, is_concurrent = self._slice_count * self.work.needs_pieces, self._outputs.has_update_delay
         for index in self.work.shards:
             if index not in self._shards:
                 self._shards[index] = _Shard(
@@ -181,15 +185,17 @@ class ShardWork:
             has_started_all = shard.passes.has_started_all and shard.started_piece_count >= piece_count
             if has_started_all or self._is_computed(index):
                 continue
-            if index != self._executor_shard:
+            if index not in self._open_shards:
                 if self.batch is None:
                     return None
-                self._executor_shard, shard.passes.started_count, shard.started_piece_count = index, 0, 0
+                self._open_shards = {index, *(self._open_shards if is_concurrent else ())}
+                shard.passes.started_count = shard.started_piece_count = 0
                 return step_tasks.BeginShard(index, self.batch)
-            if not shard.passes.has_started_all:
-                return shard.passes.take_pass()
-            shard.started_piece_count += 1
-            return step_tasks.ComputePiece(index, shard.started_piece_count - 1)
+            if shard.passes.has_started_all:
+                shard.started_piece_count += 1
+                return step_tasks.ComputePiece(index, shard.started_piece_count - 1)
+            if (task := shard.passes.take_pass()) is not None or not is_concurrent:
+                return task
         return None
 
     def _finish_piece(self, index: int, slice_index: int, payload: Buffer, digest: bytes) -> None:

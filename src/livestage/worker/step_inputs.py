@@ -13,6 +13,7 @@ import enum
 
 from livestage.protocol.digests import Buffer, compute_secure_digest, compute_stream_digest
 from livestage.protocol.environment import Lane
+from livestage.protocol.executors import STEP_SLOT_COUNT
 from livestage.protocol.messages import (
     MAIN_STREAM,
     VERIFIED_GENERATION,
@@ -61,7 +62,8 @@ class StepInputs:
         self._context = context
         self._reader = reader
         self._rollback = rollback
-        self._gradients = GradientFetcher(context)
+        self._gradients = [GradientFetcher(context) for _ in range(STEP_SLOT_COUNT)]
+        """By the slot of the shards' streams."""
         self.relay = InputRelay(context)
         self._batch_fetcher = BatchFetcher(context.outbox, context.coordinator_names)
         self._batches: dict[int, tuple[bytes, memoryview]] = {}
@@ -72,6 +74,10 @@ class StepInputs:
         self._reached_time = context.outbox.now
         self._busy_time = 0.0
         """When the executor last had a call to run."""
+
+    @property
+    def has_silent_gradient_source(self) -> bool:
+        return any(fetcher.has_silent_source for fetcher in self._gradients)
 
     def find_unavailable_step(self, stepper: Stepper) -> int:
         """Return the committed sharded step of which neither the record nor the streams arrive, or 0."""
@@ -90,15 +96,16 @@ class StepInputs:
     def handle_gradient_message(
         self, sender: str, message: GradientPayload | GradientInventory, view: View, stepper: Stepper
     ) -> None:
+        fetcher = self._gradients[stepper.get_slot(message.step, 0)]
         if isinstance(message, GradientInventory):
-            self._gradients.handle_inventory(sender, message, view)
+            fetcher.handle_inventory(sender, message, view)
         elif (
-            (run := stepper.active_run) is not None
-            and (message.stage, message.step) == (self._context.stage, run.step)
+            (run := stepper.find_active_run(message.step)) is not None
+            and message.stage == self._context.stage
             and message.generation in (run.generation, VERIFIED_GENERATION)
-            and self._gradients.accept_part(sender, message.step, message.part)
+            and fetcher.accept_part(sender, message.step, message.part)
         ):
-            stepper.add_gradient_part(message.part, message.payload)
+            stepper.add_gradient_part(run, message.part, message.payload)
 
     def handle_batch_message(
         self, sender: str, message: BatchResponse | ReadResponse, next_step: int
@@ -118,8 +125,10 @@ class StepInputs:
         is_cut_off = outbox.now - self._reached_time > TIMEOUTS.max_queue_s
         if is_cut_off and run is not None and run.step == view.head + 1:
             self.relay.request_inputs(view, run)
-        if run is not None and run.shards is not None:
-            self._gradients.handle_tick(all(map(run.outputs.is_complete, run.shards.work.shards[:1])))
+        for run in stepper.active_runs:
+            if run.shards is not None:
+                is_awaited = all(map(run.outputs.is_complete, run.shards.work.shards[:1]))
+                self._gradients[run.outputs.get_slot(0)].handle_tick(is_awaited)
         if outbox.get_running_task(Lane.COMPUTE) is not None:
             self._busy_time = outbox.now
 
@@ -128,7 +137,8 @@ class StepInputs:
         self.record_fetcher.fetch_records(view, [], can_download=False)
         self._batch_fetcher.set_missing_batches([])
         self.streams.stop()
-        self._gradients.stop()
+        for fetcher in self._gradients:
+            fetcher.stop()
 
     def supply_inputs(self, view: View, stepper: Stepper, commits: CommitCache) -> None:
         self._update_work(view, stepper, stepper.applied)
@@ -158,7 +168,17 @@ class StepInputs:
                 stepper.start_step(spec, batch)
             _attach_commit(stepper.run, spec, view, commits)
         self._update_work(view, stepper, stepper.run)
+        self._start_early_step(view, stepper)
+        self._update_work(view, stepper, stepper.early_run)
         self._request_inputs(view, stepper, spec)
+
+    def _start_early_step(self, view: View, stepper: Stepper) -> None:
+        """Only a holder with a shard in that step gains from it."""
+        step = stepper.next_step + 1
+        if (assignment := view.get_assignment(step)) and assignment.own.list_shards(view.recipient):
+            spec = next((spec for spec in view.pending if spec.step == step), None)
+            if view.is_holder and spec is not None and stepper.can_start_early(spec):
+                stepper.start_step(spec, b"")
 
     def _update_work(self, view: View, stepper: Stepper, run: StepRun | None) -> None:
         if run is None or run.shards is None:
@@ -176,17 +196,17 @@ class StepInputs:
         stepper.set_work(run, work, self._get_batch(run.spec))
 
     def _request_inputs(self, view: View, stepper: Stepper, spec: StepSpec | None) -> None:
-        """A later shard's streams are not requested early, since they would delay the current one's."""
-        run, streams = stepper.active_run, []
+        streams, idle_fetchers = [], list(self._gradients)
         has_total = spec is not None and spec.is_sharded and spec.step <= view.head
         if InputSource.STREAMS in self.source and not has_total:
-            streams.append(MAIN_STREAM)
-        if run is None or run.shards is None:
-            self._gradients.stop()
-        else:
-            (shards, slices, _), shard = run.shards.work, run.shards.find_current_shard()
-            streams += shards if shard is None else shards[: shards.index(shard) + 1]
-            self._gradients.fetch_parts(view, run.outputs, slices, stepper.discard_count)
+            streams.append((stepper.active_step, MAIN_STREAM))
+        for run in stepper.active_runs:
+            if run.shards is not None:
+                streams += [(run.step, shard) for shard in run.shards.list_running_shards()]
+                idle_fetchers.remove(fetcher := self._gradients[run.outputs.get_slot(0)])
+                fetcher.fetch_parts(view, run.outputs, run.shards.work.slices, stepper.discard_count)
+        for fetcher in idle_fetchers:
+            fetcher.stop()
         self.streams.set_streams(view, stepper, streams)
         needs_batch = InputSource.STREAMS in self.source or bool(streams)
         self._fetch_batches(view, spec if needs_batch else None, stepper.version)
@@ -201,7 +221,7 @@ class StepInputs:
         if self.record_fetcher.has_record(step):
             return InputSource.RECORDS
         streams = range(MAIN_STREAM, run.spec.shard_count if run else 0)
-        payload_count = sum(stepper.count_inputs(stream, key) for stream in streams for key in Direction)
+        payload_count = sum(stepper.count_inputs(step, stream, key) for stream in streams for key in Direction)
         progress = (step, payload_count + len(run.outputs.parts if run else ()), self._reader.received_bytes)
         if progress != self._progress:
             self._progress, self._progress_time = progress, now
@@ -224,16 +244,14 @@ class StepInputs:
         return payload if digest == spec.batch_digest else None
 
     def _fetch_batches(self, view: View, spec: StepSpec | None, settled_version: int) -> None:
-        """The download of the following step's batch overlaps this step."""
+        """The downloads of the following steps' batches overlap this step."""
         if not (self._context.is_first_stage or self._context.is_last_stage):
             return
         self._batches = {step: batch for step, batch in self._batches.items() if step > settled_version}
         specs = []
         if spec is not None:
-            specs = [
-                spec,
-                *(other for other in view.pending if view.is_holder and other.step == spec.step + 1),
-            ]
+            last_step = spec.step + 1 + self._context.has_update_delay(spec)
+            specs = [spec, *(item for item in view.pending if view.is_holder and spec.step < item.step <= last_step)]
         missing = [(item.step, item.batch_digest) for item in specs if self._get_batch(item) is None]
         self._batch_fetcher.set_missing_batches(missing)
 

@@ -1,8 +1,10 @@
 """What a worker can send of one step: its streams, and the parts of a sharded step's gradient."""
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from livestage.protocol.digests import Buffer
+from livestage.protocol.executors import STEP_SLOT_COUNT
 from livestage.protocol.messages import MAIN_STREAM, Direction, GradientPart
 from livestage.protocol.records import StepSpec
 from livestage.protocol.schedule import get_shard_microbatches
@@ -10,6 +12,14 @@ from livestage.protocol.streams import PayloadStream
 
 StreamPair = tuple[PayloadStream, PayloadStream]
 """Indexed by `Direction`."""
+
+
+class StreamKey(NamedTuple):
+    """Identifies a subscription, or a publication."""
+
+    stream: int
+    direction: Direction
+    slot: int = 0
 
 
 def create_streams() -> StreamPair:
@@ -27,6 +37,7 @@ class StepOutputs:
     generation: int
     """`VERIFIED_GENERATION` once they match the commit record."""
     start_time: float
+    has_update_delay: bool = False
     streams: dict[int, StreamPair] = field(default_factory=dict)
     parts: dict[GradientPart, Buffer] = field(default_factory=dict)
     """Computed or received."""
@@ -39,6 +50,10 @@ class StepOutputs:
     def get_stream_length(self, stream: int) -> int:
         """Return the payload count of the complete stream, in either direction."""
         return self._lengths.get(stream, 0)
+
+    def get_slot(self, stream: int) -> int:
+        """See `Subscribe.slot`. The main stream of a step follows the previous step's, so it needs one."""
+        return self.spec.step % STEP_SLOT_COUNT if self.has_update_delay and stream != MAIN_STREAM else 0
 
     def get_payloads(self, stream: int, direction: Direction) -> list[Buffer]:
         return self.streams[stream][direction].payloads if stream in self.streams else []

@@ -20,7 +20,7 @@ from livestage.worker.context import StageContext
 from livestage.worker.pass_run import PassRun
 from livestage.worker.shard_work import ShardWork
 from livestage.worker.step_outputs import StepOutputs, StreamPair, create_streams
-from livestage.worker.step_tasks import ApplyUpdate, BeginStep, FinishBackward, LoadSum, RestoreImage, RunPass
+from livestage.worker.step_tasks import ApplyUpdate, BeginStep, FinishBackward, LoadSum, RestoreImage, RunPass, StepTask
 
 
 class RunPhase(enum.IntEnum):
@@ -52,7 +52,7 @@ class StepRun:
         self.generation = generation
         self.record = record
         self.inputs = defaultdict(create_streams, inputs)
-        self.outputs = StepOutputs(self.spec, generation, context.outbox.now)
+        self.outputs = StepOutputs(self.spec, generation, context.outbox.now, context.has_update_delay(spec))
         self.shards: ShardWork | None = None
         if self.spec.is_sharded:
             self.shards = ShardWork(context, self.outputs, self.inputs, record.forward)
@@ -75,7 +75,7 @@ class StepRun:
             self._add_input(
                 MAIN_STREAM, Direction.BACKWARD, len(self._main.microbatches), Reduction().encode()
             )
-        context.outbox.start_task(BeginStep(spec, b"" if self.spec.rollback else record.batch))
+        self.start_task(BeginStep(spec, b"" if self.spec.rollback else record.batch))
 
     @property
     def has_all_inputs(self) -> bool:
@@ -92,6 +92,10 @@ class StepRun:
             return self.compute_s + sum(self._transfer_s)
         shard_s = self.shards.estimate_shard_s()
         return None if shard_s is None else shard_s + self.replay_s
+
+    def start_task(self, task: StepTask) -> None:
+        task.step = self.step
+        self._context.outbox.start_task(task)
 
     def add_payload(self, message: StreamPayload) -> None:
         transfer_s = self._context.outbox.now - self.outputs.start_time - message.elapsed_s
@@ -124,18 +128,13 @@ class StepRun:
                 self._own_reduction = event.result
 
     def use_inputs(self) -> None:
-        """Start the calls whose inputs have arrived. Raises `CorruptDataError` for a malformed input.
-
-        For an applied step, the executor must have begun the step again, from its parent.
-        """
-        if self.shards is not None and self.phase is not RunPhase.APPLYING:
-            self.shards.start_calls()
+        """Advance the main stream. Raises `CorruptDataError` for a malformed input."""
         if self.phase > RunPhase.COMPLETE:
             return
         while (task := self._main.take_pass()) is not None:
-            self._context.outbox.start_task(task)
+            self.start_task(task)
             if self._main.has_started_all:
-                self._context.outbox.start_task(FinishBackward())
+                self.start_task(FinishBackward())
         if self._own_reduction is not None:
             self._pass_reductions(self._own_reduction)
         elif not self.spec.is_skipped:
@@ -150,7 +149,7 @@ class StepRun:
             self.total = self.total if self.commit is None else self.commit.reduction
             self.record.forward.insert(self.spec.slice_count, self.total.encode())
         task = RestoreImage(self.total, self.record.batch) if self.spec.rollback else ApplyUpdate(self.total)
-        self._context.outbox.start_task(task)
+        self.start_task(task)
 
     def verify_result(self, commit: StageCommit) -> bool:
         """Return whether the applied step equals `commit`. Its outputs then hold in every generation."""

@@ -14,6 +14,9 @@ from livestage.worker.actions import ComputeTask
 class StepTask(ComputeTask):
     """A call that changes the executor's state."""
 
+    step = 0
+    """Set when the task starts, if it belongs to a step."""
+
 
 @dataclass(eq=False)
 class BeginStep(StepTask):

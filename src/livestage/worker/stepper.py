@@ -6,6 +6,10 @@ A step is *settled* once its result equals the commit record's and its step reco
 can run, but not apply, before that. Every failure has one remedy: discard the steps that it affects, and load
 the newest remaining image into the executor again.
 
+With an update delay, the step after `run` starts *early*. It runs its passes and exchanges its gradients
+whenever `run` has no call to make, and becomes `run` once that is applied. No result depends on this, so
+after a failure, steps run serially until the failed one has settled.
+
 A holder that gets further work of a sharded step that it has applied *resumes* it: the executor returns
 to the parent version until the work is done or the step commits. The applied image and its vote stay valid.
 """
@@ -44,6 +48,11 @@ from livestage.worker.step_run import RunPhase, StepRun
 from livestage.worker.step_tasks import BeginStep, StepTask
 from livestage.worker.watchdog import Watchdog
 
+_MAX_QUEUED_CALLS = 3
+"""Enough to keep the executor busy. A sum that other holders wait for queues behind no more than these."""
+_MAX_QUEUED_EARLY_CALLS = 2
+"""The older step's next pass queues behind these in each stage, which adds to that step's latency."""
+
 
 class StepperPhase(enum.Enum):
     EMPTY = "empty"
@@ -78,6 +87,7 @@ class Stepper:
         """An executor has accepted a state, so this server can build the stage."""
         self.applied: StepRun | None = None
         self.run: StepRun | None = None
+        self.early_run: StepRun | None = None
         self.outputs: dict[int, StepOutputs] = {}
         """Consecutive steps, in order."""
         self.failure: StepFailure | None = None
@@ -89,9 +99,11 @@ class Stepper:
         self._context = context
         self._generation = generation
         self.watchdog = Watchdog(context.outbox)
-        self._early_inputs: dict[int, dict[int, StreamPair]] = {}
+        self._stashed_inputs: dict[int, dict[int, StreamPair]] = {}
         """By step and stream, for steps that have not started."""
         self._is_resumed = False
+        self._queued_calls: set[Task] = set()
+        """The unfinished calls of `ShardWork`."""
         self._failed_step = 0
         self._mismatches = (0, 0)
         """A committed step, and how often its committed inputs have given another result."""
@@ -106,8 +118,12 @@ class Stepper:
 
     @property
     def active_run(self) -> StepRun | None:
-        """The step that the executor is in."""
+        """The oldest step that the executor is in."""
         return self.applied if self._is_resumed else self.run
+
+    @property
+    def active_runs(self) -> list[StepRun]:
+        return [run for run in (self.active_run, self.early_run) if run is not None]
 
     @property
     def active_step(self) -> int:
@@ -122,10 +138,28 @@ class Stepper:
             and self._context.outbox.now >= self._retry_time
         )
 
-    def count_inputs(self, stream: int, direction: Direction) -> int:
-        """Return how many payloads of `active_step` have arrived."""
-        run = self.active_run
-        inputs = self._early_inputs.get(self.next_step, {}) if run is None else run.inputs
+    def can_start_early(self, spec: StepSpec) -> bool:
+        """A failure of the early step also discards `run`, so a bad batch could prevent it forever."""
+        return (
+            self.run is not None
+            and self.early_run is None
+            and self.run.outputs.has_update_delay
+            and self.run.spec.is_sharded
+            and spec.is_sharded
+            and spec.full_plan.revision == self.run.spec.full_plan.revision
+            and not self.failed_attempt_count
+        )
+
+    def find_active_run(self, step: int) -> StepRun | None:
+        run = self.early_run if self.early_run and self.early_run.step == step else self.active_run
+        return run if run is not None and run.step == step else None
+
+    def get_slot(self, step: int, stream: int) -> int:
+        return self.outputs[step].get_slot(stream) if step in self.outputs else 0
+
+    def count_inputs(self, step: int, stream: int, direction: Direction) -> int:
+        run = self.find_active_run(step)
+        inputs = self._stashed_inputs.get(step, {}) if run is None else run.inputs
         return len(inputs[stream][direction]) if stream in inputs else 0
 
     def has_shard_outputs(self, first_step: int) -> bool:
@@ -164,32 +198,34 @@ class Stepper:
         self._is_load_due = self._is_idle_reload = False
 
     def start_step(self, spec: StepSpec, batch: Buffer) -> None:
-        """Run `next_step` on payloads from the adjacent stages."""
-        streams = self._early_inputs.get(spec.step, {}).get(MAIN_STREAM) or create_streams()
+        """Run `next_step`, or the step after `run`, on payloads from the adjacent stages."""
+        streams = self._stashed_inputs.get(spec.step, {}).get(MAIN_STREAM) or create_streams()
         if spec.is_sharded:
             batch, streams = b"", create_streams()
         self.replay_step(StepRecord(self._context.stage, spec, batch, *streams))
 
     def replay_step(self, record: StepRecord) -> None:
-        check_invariant(record.spec.step == self.next_step, "a state accepts only the next step")
-        inputs = self._early_inputs.pop(self.next_step, {})
-        self.run = StepRun(self._context, record, self._generation, inputs, self._get_release(record.spec))
-        self.outputs[self.run.step] = self.run.outputs
-        self._use_inputs(self.run)
+        step = self.next_step + (self.run is not None)
+        check_invariant(record.spec.step == step, "a state accepts only the next step")
+        inputs = self._stashed_inputs.pop(step, {})
+        run = StepRun(self._context, record, self._generation, inputs, self._get_release(record.spec))
+        self.run, self.early_run = (run, None) if self.run is None else (self.run, run)
+        self.outputs[step] = run.outputs
+        self._use_inputs(run)
 
     def add_payload(self, message: StreamPayload) -> None:
         if message.generation not in (self._generation, VERIFIED_GENERATION):
             return
-        if (run := self.active_run) is not None and message.step == run.step:
+        if (run := self.find_active_run(message.step)) is not None:
             run.add_payload(message)
             self._use_inputs(run)
         elif message.step - self.next_step in (0, 1) and message.index <= MAX_MICROBATCH_COUNT:
-            inputs = self._early_inputs.setdefault(message.step, {})
+            inputs = self._stashed_inputs.setdefault(message.step, {})
             streams = inputs.setdefault(message.stream, create_streams())
             streams[message.direction].insert(message.index, message.payload)
 
-    def add_gradient_part(self, part: GradientPart, payload: Buffer) -> None:
-        if (run := self.active_run) is not None and run.shards is not None:
+    def add_gradient_part(self, run: StepRun, part: GradientPart, payload: Buffer) -> None:
+        if run.shards is not None:
             run.shards.add_part(part, payload)
             self._use_inputs(run)
 
@@ -198,11 +234,11 @@ class Stepper:
         self._use_inputs(run)
 
     def set_work(self, run: StepRun, work: Work, batch: Buffer | None) -> None:
-        """Replace the worker's share of the running or the applied sharded step."""
+        """Replace the worker's share of a running or the applied sharded step."""
         if (shards := run.shards) is None:
             return
         shards.work, shards.batch = work, batch
-        is_resumable = run is not self.active_run and self.phase is StepperPhase.READY
+        is_resumable = run not in self.active_runs and self.phase is StepperPhase.READY
         if is_resumable and not shards.is_finished and self.image is not None:
             self._context.outbox.log_event("step_resumed", step=run.step, shards=list(work.shards))
             self._discard_steps(self.next_step)
@@ -210,8 +246,8 @@ class Stepper:
             shards.forget_started_calls()
             # A damaged parent gives other pieces than those in the applied sums, so it cannot commit.
             self._context.outbox.start_task(_LoadImage(self.image, is_checked=True))
-            self._context.outbox.start_task(BeginStep(run.spec, b""))
-        if run is self.active_run:
+            run.start_task(BeginStep(run.spec, b""))
+        if run in self.active_runs:
             self._use_inputs(run)
 
     def apply_step(self) -> None:
@@ -280,15 +316,17 @@ class Stepper:
             if self._is_idle_reload:
                 self._is_idle_reload, self.failed_attempt_count = False, 0
             self.phase, self.has_loaded = StepperPhase.READY, True
-        elif (run := self.active_run) is not None:
+        elif (run := self._find_task_run(event.task)) is not None:
+            self._queued_calls.discard(event.task)
             run.handle_task(event)
             if run is self.run and run.phase is RunPhase.APPLIED:
-                self.applied, self.run, self.failure = run, None, None
+                self.applied, self.run, self.early_run, self.failure = run, self.early_run, None, None
+                self._start_shard_calls()
             else:
                 self._use_inputs(run)
 
     def handle_tick(self, view: View) -> None:
-        run = self.active_run
+        run = self._find_task_run(self._context.outbox.get_running_task(Lane.COMPUTE))
         self.watchdog.handle_tick(None if run is None else run.step, self.last_compute_s, view)
         if view.pending or view.head > self.version:
             self._is_idle_reload = False
@@ -303,9 +341,11 @@ class Stepper:
         check_invariant(not applied or applied.step == self.version + 1, "one step at most is unsettled")
         check_invariant(not (run and applied and run.phase > RunPhase.COMPLETE), "one update at a time")
         check_invariant(not self._is_resumed or bool(applied and not run), "a resumed step runs alone")
+        early_run = self.early_run
+        check_invariant(not early_run or bool(run and early_run.step == run.step + 1), "two steps overlap")
         if self.outputs:
             first_step, last_step = next(iter(self.outputs)), next(reversed(self.outputs))
-            check_invariant(last_step == self.next_step - (not run), "the newest step has outputs")
+            check_invariant(last_step == self.next_step - (not run) + bool(early_run), "the newest step has outputs")
             check_invariant(len(self.outputs) == last_step - first_step + 1, "the outputs have no gap")
 
     def _count_mismatches(self, step: int) -> int:
@@ -316,8 +356,21 @@ class Stepper:
         releases = list_releases(self._context.manifest, spec)
         return releases[-1 - self._count_mismatches(spec.step) % len(releases)]
 
+    def _find_task_run(self, task: Task | None) -> StepRun | None:
+        is_early = isinstance(task, StepTask) and self.early_run and task.step == self.early_run.step
+        return self.early_run if is_early else self.active_run
+
+    def _start_shard_calls(self) -> None:
+        for run, limit in ((self.active_run, _MAX_QUEUED_CALLS), (self.early_run, _MAX_QUEUED_EARLY_CALLS)):
+            if run is not None and run.shards is not None and run.phase is not RunPhase.APPLYING:
+                has_parent = run is not self.early_run
+                while len(self._queued_calls) < limit and (task := run.shards.take_call(has_parent)):
+                    self._queued_calls.add(task)
+                    run.start_task(task)
+
     def _use_inputs(self, run: StepRun) -> None:
         try:
+            self._start_shard_calls()
             run.use_inputs()
         except CorruptDataError as error:
             self._context.report.record_corruption(f"step {run.step}: {error}")
@@ -327,7 +380,8 @@ class Stepper:
 
     def _handle_error(self, task: Task, error: Exception) -> None:
         """One error can be the server's, so only a repeat or a hang is reported."""
-        step, text = self.active_step, str(error)
+        run, text = self._find_task_run(task), str(error)
+        step = self.next_step if run is None else run.step
         if hang_s := self.watchdog.get_hang_duration(step):
             text += f"\nOne call of model code in step {step} did not return within {hang_s:.0f} s."
         text = text[-MAX_TRACEBACK_LENGTH:]
@@ -342,7 +396,7 @@ class Stepper:
         self._retry_time = self._context.outbox.now + delay_s - TIMEOUTS.tick_s
         self._failed_step = step
         self.failed_attempt_count += 1
-        self._roll_back(step)
+        self._roll_back(min(step, self.next_step))
 
     def _roll_back(self, first_step: int) -> None:
         self._context.report.add_counts(rollback_count=1)
@@ -361,7 +415,8 @@ class Stepper:
 
     def _discard_steps(self, first_step: int) -> None:
         self._context.outbox.cancel_tasks(StepTask)
-        self.run, self._is_resumed = None, False
+        self.run, self.early_run, self._is_resumed = None, None, False
+        self._queued_calls.clear()
         if self.applied is not None and self.applied.step >= first_step:
             self.applied = None
         for step in [step for step in self.outputs if step >= first_step]:
@@ -369,5 +424,5 @@ class Stepper:
         self._discard_inputs()
 
     def _discard_inputs(self) -> None:
-        self._early_inputs.clear()
+        self._stashed_inputs.clear()
         self.discard_count += 1

@@ -54,7 +54,15 @@ class StreamPosition(NamedTuple):
 
 
 class Subscription:
-    def __init__(self, context: StageContext, direction: Direction, stream: int = MAIN_STREAM) -> None:
+    def __init__(
+        self,
+        context: StageContext,
+        direction: Direction,
+        stream: int = MAIN_STREAM,
+        slot: int = 0,
+        other_slot: "Subscription | None" = None,
+    ) -> None:
+        """It shares with `other_slot` what either has observed of the sources."""
         self.phase = SubscriptionPhase.STOPPED
         self.source: str | None = None
         self._source_stage = context.stage + (-1 if direction is Direction.FORWARD else 1)
@@ -62,6 +70,7 @@ class Subscription:
         self._outbox = context.outbox
         self._direction = direction
         self._stream = stream
+        self._slot = slot
         self._position = StreamPosition()
         self._senders: list[str] = []
         """The members that have a subscription: `source`, and any that races with it."""
@@ -70,13 +79,13 @@ class Subscription:
         self._ranked_sources: list[str] = []
         self._announcements: dict[str, Announce] = {}
         """The answers to the last poll."""
-        self._avoided_sources: dict[str, float] = {}
+        self._avoided_sources: dict[str, float] = other_slot._avoided_sources if other_slot else {}
         """Members that delayed a step, each with the time from which a current announcement clears it."""
         self._deadline = math.inf
         self._poll_time = -math.inf
         self._poll_count = self._retry_count = 0
         """Polls that nobody answered, and changes of source, in this step."""
-        self._probes = LinkProbes()
+        self._probes: LinkProbes = other_slot._probes if other_slot else LinkProbes()
         self._is_holder = self._is_first_step = self._is_probe_scheduled = self._is_link_broken = False
         self._probe_time, self._probe_interval_s = math.inf, PROBE_INTERVAL_S
         self._probe_start_time = -math.inf
@@ -110,7 +119,8 @@ class Subscription:
     def handle_view(self, view: View) -> None:
         old_sources, was_usable = self._ranked_sources, self.source in self._ranked_sources
         self._rank_sources(view)
-        self._avoided_sources = {n: time for n, time in self._avoided_sources.items() if n in self._members}
+        for name in self._avoided_sources.keys() - self._members:
+            del self._avoided_sources[name]
         self._probes.retain_members(self._members)
         self._is_holder = view.is_holder
         is_leading = self._stream != MAIN_STREAM or (
@@ -220,7 +230,8 @@ class Subscription:
 
     def _request_announcements(self, names: list[str]) -> None:
         for name in names:
-            self._outbox.send(name, AnnounceRequest(self._direction, self._stream, self._position.step))
+            request = AnnounceRequest(self._direction, self._stream, self._position.step, self._slot)
+            self._outbox.send(name, request)
             self._probes.record_request(name, self._outbox.now)
 
     def _should_probe(self) -> bool:
@@ -294,6 +305,7 @@ class Subscription:
                 is_overdue=self._retry_count > 0,
                 stream=self._stream,
                 is_secondary=sender != source,
+                slot=self._slot,
             )
             self._outbox.send(sender, message)
         self.source = source
@@ -302,7 +314,7 @@ class Subscription:
     def _replace_senders(self, senders: list[str]) -> None:
         for name in self._senders:
             if name not in senders:
-                self._outbox.send(name, Unsubscribe(self._direction, self._stream))
+                self._outbox.send(name, Unsubscribe(self._direction, self._stream, self._slot))
         self._senders = senders
 
     def _await_stream(self, view: View) -> None:

@@ -59,6 +59,11 @@ class TraceRecorder:
         """The caller sets the times at which the task ran, and passes the event to `record_task`."""
         name = type(task).__name__.lstrip("_")
         indices: tuple[int, ...] = ()
+        step = self._executor_step
+        if isinstance(task, step_tasks.StepTask) and task.step:
+            step = task.step
+        elif isinstance(task, RecordTask) and task.step:
+            step = task.step
         if type(task) is step_tasks.RunPass:
             name, indices = _PASS_NAMES[task.direction], (max(0, task.stream), task.microbatch)
         elif type(task) is step_tasks.BeginStep:
@@ -67,7 +72,7 @@ class TraceRecorder:
         elif (slice_index := getattr(task, "slice_index", None)) is not None:
             indices = (slice_index,)
         self._record_cause()
-        return self._create_event(EventKind.TASK, name, self._executor_step, indices, task.lane.value, now, 0)
+        return self._create_event(EventKind.TASK, name, step, indices, task.lane.value, now, 0)
 
     def record_task(self, event: TraceEvent) -> None:
         self._append(event)

@@ -14,7 +14,7 @@ class TransferMeter:
     def record_payload(self, sender: str, message: StreamPayload, now: float) -> None:
         if len(message.payload) == REDUCTION_SIZE:
             return
-        if message.step != self._step:
+        if message.step > self._step:
             self.transfer_s = {name: sum(samples) / len(samples) for name, samples in self._samples.items()}
             self._step, self._samples = message.step, {}
         self._samples.setdefault(sender, []).append(now - message.send_time)
