@@ -9,11 +9,12 @@ import math
 import random
 import struct
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from livestage.protocol.digests import Buffer, compute_digest, compute_stream_digest
+from livestage.protocol.digests import DIGEST_SIZE, Buffer, compute_digest, compute_stream_digest
 from livestage.protocol.records import Reduction, StageResult, StepSpec
-from livestage.protocol.schedule import StagePass, get_pass, get_shard_microbatches
+from livestage.protocol.revisions import get_revision_number
+from livestage.protocol.schedule import StagePass, can_overlap, get_pass, get_shard_microbatches
 from livestage.protocol.shards import join_output_digests
 from livestage.protocol.state import MIN_CHUNK_SIZE, StateDescriptor, StateImage, describe_state
 from tests.simulation.scheduler import Violation
@@ -21,6 +22,8 @@ from tests.simulation.scheduler import Violation
 NORMAL_BATCH, NON_FINITE_BATCH, RAISING_BATCH = b"\0", b"\1", b"\2"
 """The first byte of a batch. Activations carry it to the later stages."""
 GRADIENT_PART_BYTES = 64
+_SECTION_TAG, _SECTION = slice(16, 32), slice(32, 32 + 2 * DIGEST_SIZE)
+"""With an update delay, the revision and the predicted weights for the passes of the next two steps."""
 
 
 @dataclass(frozen=True)
@@ -42,6 +45,28 @@ def _repeat_digest(digest: bytes, size: int) -> bytes:
     return digest * (size // len(digest))
 
 
+def _get_section_tag(spec: StepSpec) -> bytes:
+    return b"revision%08d" % get_revision_number(spec.full_plan.revision)
+
+
+@dataclass
+class _OpenShard:
+    seed: bytes
+    kind: bytes
+    piece_count: int = 0
+    forward_digests: list[bytes] = field(default_factory=list)
+    backward_digests: list[bytes] = field(default_factory=list)
+
+
+@dataclass
+class _OpenStep:
+    spec: StepSpec
+    seed: bytes
+    has_gradient: bool
+    shards: dict[int, _OpenShard] = field(default_factory=dict)
+    sum_digests: dict[int, bytes] = field(default_factory=dict)
+
+
 class HashExecutor:
     """Raises `Violation` if it is called in an order that `ShardExecutor` does not allow."""
 
@@ -61,8 +86,10 @@ class HashExecutor:
         self._is_last = stage == shape.stage_count - 1
         self._add_time = add_time
         self._descriptor: StateDescriptor | None = None
-        self._spec: StepSpec | None = None
+        self._steps: list[_OpenStep] = []
+        self._step: _OpenStep | None = None
         self._shard: int | None = None
+        """With `_step`, the selection."""
 
     def prepare(self) -> None:
         pass
@@ -71,13 +98,13 @@ class HashExecutor:
         # Version 0 is smaller than later ones, like a state without optimizer moments.
         seed = compute_digest(b"stage %d" % self._stage)
         self.memory = bytearray(_repeat_digest(seed, self._shape.state_bytes // 2))
-        self._spec = None
+        self.abort_step()
         return self._describe_memory()
 
     def load(self, image: StateImage) -> None:
         self.memory = bytearray(image.data)
         self._descriptor = image.descriptor
-        self._spec = None
+        self.abort_step()
 
     def capture(self) -> StateImage:
         self._require(self._descriptor is not None, "capture without a state")
@@ -85,54 +112,69 @@ class HashExecutor:
         self.on_capture(image)
         return image
 
+    def select_shard(self, step: int, shard: int | None) -> None:
+        self._step = next((item for item in self._steps if item.spec.step == step), None)
+        self._shard = shard
+        self._require(self._step is not None, f"select_shard({step}, {shard}) of a step that is not open")
+
     def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
         self._require(self._descriptor is not None, "begin_step without a state")
-        self._require(self._spec is None, f"begin_step({spec.step}) while a step is in progress")
+        is_early = len(self._steps) == 1 and can_overlap(self._steps[0].spec, spec)
+        self._require(is_early or not self._steps, f"begin_step({spec.step}) while a step is in progress")
         self._require(
             not (spec.is_sharded and batch), f"begin_step({spec.step}) of a sharded step got a batch"
         )
-        self._spec = spec
         header = struct.pack("<qqd", spec.step, spec.microbatch_count, spec.learning_rate_scale)
         if (revision := spec.full_plan.revision) is not None:
             header += b"%d" % revision.number
-        self._step_seed = compute_digest(compute_digest(self.memory) + header + bytes(batch))
-        self._begin_passes(None if spec.is_sharded else 0, self._step_seed, batch)
-        self._sum_digests: dict[int, bytes] = {}
-        self._is_backward_finished = spec.is_skipped
+        is_delayed = spec.full_plan.update_delay
+        weights = self._read_predictions(spec)[is_early] if is_delayed else compute_digest(self.memory)
+        self._step = step = _OpenStep(spec, compute_digest(weights + header + bytes(batch)), spec.is_skipped)
+        self._steps.append(step)
+        self._shard = None if spec.is_sharded else 0
+        if not spec.is_sharded:
+            step.shards[0] = _OpenShard(step.seed, bytes(batch[:1]))
 
     def begin_shard(self, shard: int, batch: Buffer) -> None:
         self._require(self._is_sharded() and 0 <= shard < self._spec.shard_count, f"begin_shard({shard})")
-        self.shard_starts.append((self._spec.step, shard))
-        self._begin_passes(shard, compute_digest(self._step_seed + b"%d" % shard + bytes(batch)), batch)
+        step, self._shard = self._step, shard
+        self.shard_starts.append((step.spec.step, shard))
+        if not step.spec.full_plan.update_delay:
+            step.shards.clear()
+        seed = compute_digest(step.seed + b"%d" % shard + bytes(batch))
+        step.shards[shard] = _OpenShard(seed, bytes(batch[:1]))
 
     def forward(self, index: int, activation: Buffer) -> Buffer:
-        self._require(self._is_next(StagePass(True, index)), f"forward({index}) out of order")
-        self._kind = bytes(activation[:1]) or self._kind
-        if self._kind == RAISING_BATCH and self._stage == self._shape.raising_stage:
+        shard = self._get_shard(StagePass(True, index), f"forward({index})")
+        shard.kind = bytes(activation[:1]) or shard.kind
+        if shard.kind == RAISING_BATCH and self._stage == self._shape.raising_stage:
             raise ValueError(f"model code rejects the batch of step {self._spec.step}")
-        digest = self._compute_output(b"forward%d" % index + bytes(activation))
-        self._forward_digests.append(digest)
-        return b"" if self._is_last else self._kind + _repeat_digest(digest, self._shape.activation_bytes)
+        digest = self._compute_output(shard.seed + b"forward%d" % index + bytes(activation))
+        shard.forward_digests.append(digest)
+        return b"" if self._is_last else shard.kind + _repeat_digest(digest, self._shape.activation_bytes)
 
     def backward(self, index: int, gradient: Buffer) -> Buffer:
-        self._require(self._is_next(StagePass(False, index)), f"backward({index}) out of order")
-        digest = self._compute_output(self._forward_digests[len(self._backward_digests)] + bytes(gradient))
-        self._backward_digests.append(digest)
+        shard = self._get_shard(StagePass(False, index), f"backward({index})")
+        forward_digest = shard.forward_digests[len(shard.backward_digests)]
+        digest = self._compute_output(shard.seed + forward_digest + bytes(gradient))
+        shard.backward_digests.append(digest)
         return b"" if self._stage == 0 else _repeat_digest(digest, self._shape.activation_bytes)
 
     def finish_backward(self) -> Reduction:
-        self._require(self._is_next(None) and not self._is_backward_finished, "finish_backward out of order")
+        shard = self._get_shard(None, "finish_backward")
+        self._require(not self._step.has_gradient, "finish_backward is repeated")
         self._require(not self._is_sharded(), "finish_backward in a sharded step")
-        self._is_backward_finished = True
-        return self._create_reduction(compute_digest(b"".join(self._backward_digests)), self._kind)
+        self._step.has_gradient = True
+        return self._create_reduction(compute_digest(b"".join(shard.backward_digests)), shard.kind)
 
     def compute_piece(self, slice_index: int) -> Buffer:
-        is_due = self._is_next(None) and self._piece_count == slice_index < self._spec.slice_count
+        shard = self._get_shard(None, f"compute_piece({slice_index})")
+        is_due = shard.piece_count == slice_index < self._spec.slice_count
         self._require(is_due, f"compute_piece({slice_index}) out of order")
-        self._piece_count += 1
+        shard.piece_count += 1
         fault, self.piece_fault = self.piece_fault, b""
-        data = b"".join((self._seed, b"piece%d" % slice_index, *self._backward_digests, fault))
-        return self._compute_part(self._kind or NORMAL_BATCH, data)
+        data = b"".join((shard.seed, b"piece%d" % slice_index, *shard.backward_digests, fault))
+        return self._compute_part(shard.kind or NORMAL_BATCH, data)
 
     def sum_pieces(self, slice_index: int, pieces: Sequence[Buffer]) -> Buffer:
         is_valid = self._has_slice(slice_index) and len(pieces) == self._spec.shard_count
@@ -143,39 +185,53 @@ class HashExecutor:
         return self._compute_part(NORMAL_BATCH if is_finite else NON_FINITE_BATCH, data)
 
     def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
-        is_valid = self._has_slice(slice_index) and slice_index not in self._sum_digests
+        step = self._step
+        is_valid = self._has_slice(slice_index) and slice_index not in step.sum_digests
         self._require(is_valid, f"load_sum({slice_index}) is repeated, or outside a sharded step")
-        self._sum_digests[slice_index] = compute_digest(payload)
-        self._is_backward_finished = len(self._sum_digests) == self._spec.slice_count
-        return self._create_reduction(self._sum_digests[slice_index], bytes(payload[:1]))
+        self._require(step is self._steps[0], f"load_sum({slice_index}) before the parent version exists")
+        step.sum_digests[slice_index] = compute_digest(payload)
+        step.has_gradient = len(step.sum_digests) == step.spec.slice_count
+        return self._create_reduction(step.sum_digests[slice_index], bytes(payload[:1]))
 
     def apply(self, total: Reduction) -> bytes:
-        self._require(self._spec is not None and self._is_backward_finished, "apply out of order")
-        spec, self._spec = self._spec, None
+        step = self._step
+        self._require(step is not None and step is self._steps[0] and step.has_gradient, "apply out of order")
+        spec, self._step = self._steps.pop(0).spec, None
+        has_section = spec.full_plan.update_delay or self.memory[_SECTION_TAG] == _get_section_tag(spec)
+        following = self._read_predictions(spec)[1] if has_section else b""
+        parent_digest = compute_digest(self.memory) if has_section else b""
         if not spec.is_skipped and math.isfinite(total.loss + total.squared_norm):
             self._add_time(self._shape.step_compute_s / 5 / spec.shard_count)
-            gradient = [
-                self._sum_digests[index] for index in range(spec.slice_count)
-            ] or self._backward_digests
-            key = compute_digest(b"".join((self._step_seed, *gradient, total.encode())))
+            sum_digests = [step.sum_digests[index] for index in range(spec.slice_count)]
+            gradient = sum_digests or step.shards[0].backward_digests
+            key = compute_digest(b"".join((parent_digest, step.seed, *gradient, total.encode())))
             self.memory.extend(bytes(self._shape.state_bytes - len(self.memory)))
             chunk_count = self._shape.chunk_count
             for index in (key[0] % min(2, chunk_count),) if self._shape.is_sparse else range(chunk_count):
                 offset = index * MIN_CHUNK_SIZE
                 self.memory[offset : offset + 16] = compute_digest(key + b"%d" % index)
+        if has_section:
+            self.memory[_SECTION_TAG] = _get_section_tag(spec)
+            self.memory[_SECTION] = following + compute_digest(self.memory)
         return self._describe_memory()
 
     def abort_step(self) -> None:
-        self._spec = None
+        self._steps, self._step = [], None
 
     def flip_memory_bit(self, generator: random.Random) -> None:
         if self.memory:
             self.memory[generator.randrange(len(self.memory))] ^= 1 << generator.randrange(8)
 
-    def _begin_passes(self, shard: int | None, seed: bytes, batch: Buffer) -> None:
-        self._shard, self._seed, self._kind, self._piece_count = shard, seed, bytes(batch[:1]), 0
-        self._forward_digests: list[bytes] = []
-        self._backward_digests: list[bytes] = []
+    @property
+    def _spec(self) -> StepSpec | None:
+        return self._step and self._step.spec
+
+    def _read_predictions(self, spec: StepSpec) -> tuple[bytes, bytes]:
+        """Return what the passes of the next two steps read. Another revision's section does not count."""
+        if self.memory[_SECTION_TAG] != _get_section_tag(spec):
+            return (compute_digest(self.memory),) * 2
+        section = bytes(self.memory[_SECTION])
+        return section[:DIGEST_SIZE], section[DIGEST_SIZE:]
 
     def _is_sharded(self) -> bool:
         return self._spec is not None and self._spec.is_sharded
@@ -183,11 +239,12 @@ class HashExecutor:
     def _has_slice(self, slice_index: int) -> bool:
         return self._is_sharded() and 0 <= slice_index < self._spec.slice_count
 
-    def _is_next(self, stage_pass: StagePass | None) -> bool:
-        if self._spec is None or self._shard is None:
-            return False
-        position = len(self._forward_digests) + len(self._backward_digests)
-        return get_pass(self._spec, position, self._shard) == stage_pass
+    def _get_shard(self, next_pass: StagePass | None, call: str) -> _OpenShard:
+        shard = self._step and self._step.shards.get(self._shard)
+        self._require(shard is not None, f"{call} outside a shard")
+        position = len(shard.forward_digests) + len(shard.backward_digests)
+        self._require(get_pass(self._spec, position, self._shard) == next_pass, f"{call} out of order")
+        return shard
 
     def _create_reduction(self, digest: bytes, kind: bytes) -> Reduction:
         loss, squared_norm = struct.unpack_from("<II", digest)
@@ -203,7 +260,7 @@ class HashExecutor:
     def _compute_output(self, data: bytes) -> bytes:
         self._add_time(self._shape.step_compute_s * 0.4 / self._spec.microbatch_count)
         fault, self.output_fault = self.output_fault, b""
-        return compute_digest(self._seed + data + fault)
+        return compute_digest(data + fault)
 
     def _describe_memory(self) -> bytes:
         self._descriptor = describe_state(self.memory)

@@ -22,20 +22,21 @@ RESULTS = {
 def test_last_holder_computes_pieces_ahead_of_sums_and_before_all_loads() -> None:
     spec = StepSpec(1, b"", 2, StepPlan(2, LossMode.WHOLE_BATCH, 2, SLICE_COUNT), 1.0)
     tasks, inputs, calls = deque(), defaultdict(create_streams), []
-    outbox = SimpleNamespace(start_task=tasks.append, now=0.0)
-    context = SimpleNamespace(outbox=outbox, is_first_stage=True, is_last_stage=True)
+    context = SimpleNamespace(is_first_stage=True, is_last_stage=True)
     work = ShardWork(context, StepOutputs(spec, 1, 0.0), inputs, create_streams()[0])
     work.work, work.batch = Work((0,), (0, 2, 4, 6)), b""
     for index in work.work.slices:
         work.add_part((1, index), b"")
-    work.start_calls()
-    while tasks:
+    while True:
+        while len(tasks) < 3 and (task := work.take_call(has_parent=True)):
+            tasks.append(task)
+        if not tasks:
+            break
         task = tasks.popleft()
         if hasattr(task, "slice_index"):
             calls.append(f"{type(task).__name__[0]}{task.slice_index}")
         if isinstance(task, step_tasks.ComputePiece) and task.slice_index not in work.work.slices:
             work.add_part((SUM_SHARD, task.slice_index), b"")
         work.handle_task(SimpleNamespace(task=task, result=RESULTS[type(task)], duration_s=0.0))
-        work.start_calls()
     assert " ".join(calls[:12]) == "C0 C1 C2 C3 C4 S0 C5 C6 S2 C7 S4 S6"
     assert work.is_finished and work.reduction == Reduction()

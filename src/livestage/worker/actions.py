@@ -37,6 +37,8 @@ class DiskTask(Task):
 
 class ComputeTask(Task):
     lane = Lane.COMPUTE
+    selection: tuple[int, int | None] | None = None
+    """The arguments of the `select_shard` that precedes `run`, if several steps or shards can be open."""
 
     @abc.abstractmethod
     def run(self, executor: StageExecutor) -> object: ...

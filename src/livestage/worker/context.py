@@ -56,8 +56,5 @@ class StageContext:
         """What `max_disk_mb` leaves beside two checkpoints."""
         return (self.config.max_disk_mb or float("inf")) * 1e6 - 2 * self.state_bytes
 
-    def has_update_delay(self, spec: StepSpec) -> bool:
-        return self.get_job(spec.full_plan.revision).update_delay > 0
-
     def needs_batch(self, spec: StepSpec) -> bool:
         return (self.is_first_stage or self.is_last_stage) and not spec.is_skipped

@@ -152,9 +152,9 @@ class Worker:
         if self._queue_task is None:
             environment.submit(task.lane, partial(run_task, None), *callbacks)
         else:
-            self._queue_task(
-                QueuedTask(executor, task.describe_call(), lambda: task.is_cancelled, run_task, *callbacks)
-            )
+            if (call := task.describe_call()) is not None and task.selection is not None:
+                call = call._replace(step=task.selection[0], shard=task.selection[1])
+            self._queue_task(QueuedTask(executor, call, lambda: task.is_cancelled, run_task, *callbacks))
 
     def _submit_disk_task(self, task: DiskTask) -> None:
         file_system = self._background_file_system if task.is_background else self._file_system
@@ -196,6 +196,12 @@ def _run_task(
     return TaskFinished(task, result, trace_event.end_time - trace_event.start_time)
 
 
+def _call_executor(task: ComputeTask, executor: SupervisedExecutor) -> object:
+    if task.selection is not None:
+        executor.select_shard(*task.selection)
+    return task.run(executor)
+
+
 def _run_compute_task(
     task: ComputeTask,
     executor: SupervisedExecutor,
@@ -204,7 +210,7 @@ def _run_compute_task(
     times: CallTimes | None,
 ) -> TaskFinished:
     try:
-        event = _run_task(task, partial(task.run, executor), trace_event, get_time)
+        event = _run_task(task, partial(_call_executor, task, executor), trace_event, get_time)
     finally:
         trace_event.ipc_s = executor.take_ipc_s()
     if times is None:

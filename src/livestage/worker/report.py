@@ -22,7 +22,6 @@ class Report:
         self.refusal = refusal
         self.counters = WorkerCounters()
         self.last_corruption: str | None = None
-        self.has_silent_gradient_source = False
         self._outbox = outbox
         self._disk_errors: dict[FileKind, str] = {}
 

@@ -7,7 +7,6 @@ to operators, gradients to the members only, and `publication.py` sends tensors 
 from livestage.protocol import messages
 from livestage.protocol.environment import is_operator
 from livestage.protocol.errors import CorruptDataError, check_invariant
-from livestage.protocol.executors import STEP_SLOT_COUNT
 from livestage.protocol.job import MAX_SHARD_COUNT
 from livestage.protocol.messages import MAIN_STREAM, NO_VERSION, CopyProgress, Direction, Message, View, Vote
 from livestage.protocol.records import StageCommit
@@ -34,7 +33,7 @@ from livestage.worker.stage_builder import BuildTask, StageBuilder
 from livestage.worker.state_copy import CopyPhase
 from livestage.worker.state_keeper import StateKeeper
 from livestage.worker.step_inputs import StepInputs
-from livestage.worker.step_outputs import StreamKey
+from livestage.worker.step_outputs import STEP_SLOT_COUNT, StreamKey
 from livestage.worker.step_run import RunPhase, StepRun
 from livestage.worker.step_tasks import ApplyUpdate, RunPass, StepTask
 from livestage.worker.stepper import Stepper

@@ -13,7 +13,6 @@ import enum
 
 from livestage.protocol.digests import Buffer, compute_secure_digest, compute_stream_digest
 from livestage.protocol.environment import Lane
-from livestage.protocol.executors import STEP_SLOT_COUNT
 from livestage.protocol.messages import (
     MAIN_STREAM,
     VERIFIED_GENERATION,
@@ -37,6 +36,7 @@ from livestage.worker.record_prefetcher import RecordPrefetcher
 from livestage.worker.record_store import RecordStore
 from livestage.worker.rollback_loader import RollbackLoader
 from livestage.worker.shard_work import Work
+from livestage.worker.step_outputs import STEP_SLOT_COUNT
 from livestage.worker.step_run import StepRun
 from livestage.worker.stepper import Stepper
 from livestage.worker.stream_inputs import StreamInputs
@@ -250,7 +250,7 @@ class StepInputs:
         self._batches = {step: batch for step, batch in self._batches.items() if step > settled_version}
         specs = []
         if spec is not None:
-            last_step = spec.step + 1 + self._context.has_update_delay(spec)
+            last_step = spec.step + 1 + spec.full_plan.update_delay
             specs = [spec, *(item for item in view.pending if view.is_holder and spec.step < item.step <= last_step)]
         missing = [(item.step, item.batch_digest) for item in specs if self._get_batch(item) is None]
         self._batch_fetcher.set_missing_batches(missing)

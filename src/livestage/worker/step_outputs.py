@@ -4,12 +4,13 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from livestage.protocol.digests import Buffer
-from livestage.protocol.executors import STEP_SLOT_COUNT
 from livestage.protocol.messages import MAIN_STREAM, Direction, GradientPart
 from livestage.protocol.records import StepSpec
 from livestage.protocol.schedule import get_shard_microbatches
 from livestage.protocol.streams import PayloadStream
 
+STEP_SLOT_COUNT = 2
+"""The steps that can run at once."""
 StreamPair = tuple[PayloadStream, PayloadStream]
 """Indexed by `Direction`."""
 
@@ -37,12 +38,12 @@ class StepOutputs:
     generation: int
     """`VERIFIED_GENERATION` once they match the commit record."""
     start_time: float
-    has_update_delay: bool = False
     streams: dict[int, StreamPair] = field(default_factory=dict)
     parts: dict[GradientPart, Buffer] = field(default_factory=dict)
     """Computed or received."""
 
     def __post_init__(self) -> None:
+        self.has_update_delay = self.spec.full_plan.update_delay > 0
         streams = range(MAIN_STREAM, self.spec.shard_count)
         self._lengths = {stream: len(get_stream_microbatches(self.spec, stream)) for stream in streams}
         self._lengths[MAIN_STREAM] += not self.spec.is_skipped

@@ -52,7 +52,7 @@ class StepRun:
         self.generation = generation
         self.record = record
         self.inputs = defaultdict(create_streams, inputs)
-        self.outputs = StepOutputs(self.spec, generation, context.outbox.now, context.has_update_delay(spec))
+        self.outputs = StepOutputs(self.spec, generation, context.outbox.now)
         self.shards: ShardWork | None = None
         if self.spec.is_sharded:
             self.shards = ShardWork(context, self.outputs, self.inputs, record.forward)
@@ -95,6 +95,8 @@ class StepRun:
 
     def start_task(self, task: StepTask) -> None:
         task.step = self.step
+        if self.outputs.has_update_delay and not isinstance(task, BeginStep):
+            task.selection = self.step, task.get_open_shard()
         self._context.outbox.start_task(task)
 
     def add_payload(self, message: StreamPayload) -> None:

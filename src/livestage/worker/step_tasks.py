@@ -17,6 +17,10 @@ class StepTask(ComputeTask):
     step = 0
     """Set when the task starts, if it belongs to a step."""
 
+    def get_open_shard(self) -> int | None:
+        """Return the shard that the call continues."""
+        return None
+
 
 @dataclass(eq=False)
 class BeginStep(StepTask):
@@ -46,6 +50,9 @@ class RunPass(StepTask):
     microbatch: int
     payload: Buffer
 
+    def get_open_shard(self) -> int:
+        return self.stream
+
     def run(self, executor: StageExecutor) -> Buffer:
         run_pass = executor.forward if self.direction is Direction.FORWARD else executor.backward
         return run_pass(self.microbatch, self.payload)
@@ -68,6 +75,9 @@ class FinishBackward(StepTask):
 class ComputePiece(StepTask):
     shard: int
     slice_index: int
+
+    def get_open_shard(self) -> int:
+        return self.shard
 
     def run(self, executor: StageExecutor) -> tuple[Buffer, bytes]:
         piece = executor.compute_piece(self.slice_index)

@@ -37,6 +37,7 @@ from livestage.protocol.messages import (
 )
 from livestage.protocol.records import StageCommit, StepSpec
 from livestage.protocol.releases import Release, list_releases
+from livestage.protocol.schedule import can_overlap
 from livestage.protocol.state import StageExecutor, StateImage
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.storage.step_records import StepRecord
@@ -143,10 +144,7 @@ class Stepper:
         return (
             self.run is not None
             and self.early_run is None
-            and self.run.outputs.has_update_delay
-            and self.run.spec.is_sharded
-            and spec.is_sharded
-            and spec.full_plan.revision == self.run.spec.full_plan.revision
+            and can_overlap(self.run.spec, spec)
             and not self.failed_attempt_count
         )
 

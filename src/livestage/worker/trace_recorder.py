@@ -44,7 +44,7 @@ class TraceRecorder:
 
     def record_receive(self, sender: str, message: Message, now: float) -> None:
         if type(message) is messages.View:
-            self._newest_step = max(message.head + 1, min(self._executor_step, message.head + 2))
+            self._newest_step = max(message.head + 1, min(self._executor_step, message.head + 3))
         self._unrecorded_cause = (sender, message, now)
         if _describe_message(message) is not None:
             self._record_cause()
@@ -62,8 +62,8 @@ class TraceRecorder:
         step = self._executor_step
         if isinstance(task, step_tasks.StepTask) and task.step:
             step = task.step
-        elif isinstance(task, RecordTask) and task.step:
-            step = task.step
+        elif (record := getattr(task, "record", None)) is not None:
+            step = record.spec.step
         if type(task) is step_tasks.RunPass:
             name, indices = _PASS_NAMES[task.direction], (max(0, task.stream), task.microbatch)
         elif type(task) is step_tasks.BeginStep:
