@@ -227,6 +227,7 @@ def _build_manifest(settings: Settings, reference: ReferenceExecution) -> JobMan
         microbatch_count=settings.microbatch_count,
         data_parallel_size=settings.data_parallel_size,
         computations_per_shard=settings.computations_per_shard,
+        update_delay=settings.update_delay,
         holders_per_stage=settings.holders_per_stage,
         max_lag_steps=settings.max_lag_steps,
     )

@@ -20,7 +20,7 @@ from tests.simulation.resources import check_resources
 from tests.simulation.restores import RollbackOperator
 from tests.simulation.revisions import Updater
 from tests.simulation.scheduler import Violation
-from tests.simulation.settings import add_shards, add_zones, draw_settings, share_hosts
+from tests.simulation.settings import add_shards, add_update_delay, add_zones, draw_settings, share_hosts
 from tests.simulation.simulation import (
     CONVERGENCE_LIMIT_S,
     DRAIN_NOTICE_S,
@@ -49,6 +49,8 @@ COORDINATOR_CHANGE_SEEDS = range(5_000_000, 6_000_000)
 """These have the profile `coordinators`, and neither shards, updates nor rollbacks."""
 DEGRADATION_SEEDS = range(100_000_000, 102_000_000)
 """These have one of `DEGRADATION_PROFILES`, and no updates or rollbacks. The second million has shards."""
+DELAY_SEED_OFFSET = 1_000_000_000
+"""Added to a seed with shards, it gives a seed of the same group with `update_delay` = 1."""
 
 
 @dataclass(frozen=True)
@@ -65,12 +67,14 @@ class RunResult:
 
 
 def has_updates(seed: int) -> bool:
+    seed %= DELAY_SEED_OFFSET
     return (
         seed >= FIRST_REVISED_SEED and seed not in COORDINATOR_CHANGE_SEEDS and seed not in DEGRADATION_SEEDS
     )
 
 
 def has_shards(seed: int) -> bool:
+    seed %= DELAY_SEED_OFFSET
     first_seed = DEGRADATION_SEEDS.start if seed in DEGRADATION_SEEDS else 0
     return seed - first_seed >= FIRST_SHARDED_SEED and seed not in COORDINATOR_CHANGE_SEEDS
 
@@ -78,7 +82,7 @@ def has_shards(seed: int) -> bool:
 @contextlib.contextmanager
 def run_rollbacks(simulation: Simulation) -> Iterator[None]:
     """Have an operator roll the job back repeatedly, if the seed's range has rollbacks."""
-    seed, operator = simulation.cluster.seed, None
+    seed, operator = simulation.cluster.seed % DELAY_SEED_OFFSET, None
     if seed >= FIRST_ROLLBACK_SEED and has_updates(seed):
         operator = RollbackOperator(simulation.cluster, Operations(simulation).perform_log_trim)
     yield
@@ -436,15 +440,17 @@ def run_seed(
     drawn_profile = generator.choices(list(PROFILES), [weight for weight, _ in PROFILES.values()])[0]
     if seed % SEEDS_PER_GROUP >= FIRST_HALTED_RECLAIM_OFFSET and seed % 5 == 0:
         drawn_profile = "halted_reclaim"
+    group_seed = seed % DELAY_SEED_OFFSET
     if seed in COORDINATOR_CHANGE_SEEDS:
         drawn_profile = "coordinators"
-    if seed in DEGRADATION_SEEDS:
+    if group_seed in DEGRADATION_SEEDS:
         drawn_profile = list(DEGRADATION_PROFILES)[seed % len(DEGRADATION_PROFILES)]
     profile, settings, violation = profile or drawn_profile, draw_settings(generator, server_count), None
     if has_shards(seed):
-        settings = add_shards(
-            settings, generator, 1 if FIRST_SINGLE_COMPUTATION_SEED <= seed < FIRST_REVISED_SEED else 2
-        )
+        is_computed_once = FIRST_SINGLE_COMPUTATION_SEED <= group_seed < FIRST_REVISED_SEED
+        settings = add_shards(settings, generator, 1 if is_computed_once else 2)
+    if seed >= DELAY_SEED_OFFSET:
+        settings = add_update_delay(settings, generator)
     if seed % SEEDS_PER_GROUP >= FIRST_SHARED_HOST_OFFSET:
         settings = share_hosts(settings, generator)
     if profile == "zone_outages":

@@ -46,6 +46,8 @@ class Updater:
             microbatch_count=self._random.randint(1, cluster.settings.microbatch_count),
             max_lag_steps=self._random.randint(1, cluster.settings.max_lag_steps),
         )
+        if config.update_delay and (config.data_parallel_size == 1 or self._random.random() < 0.2):
+            config = replace(config, update_delay=0)
         if self._keeps_target:
             config = replace(config, holders_per_stage=cluster.manifest.config.target_holder_count)
         number = (leader.process.machine.manifest.revision or 0) + 1

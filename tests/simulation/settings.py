@@ -29,6 +29,7 @@ class Settings:
     microbatch_count: int = 2
     data_parallel_size: int = 1
     computations_per_shard: int = 2
+    update_delay: int = 0
     row_counts: tuple[int, ...] = (1, 2, 8, 8)
     zone_count: int = 1
     host_worker_count: int = 1
@@ -112,6 +113,15 @@ def add_shards(settings: Settings, generator: random.Random, computation_count: 
     holder_count = min(9, computation_count * shard_count + generator.choice((0, 0, 1, shard_count)))
     server_count = stage_count * holder_count + generator.randrange(3)
     return replace(settings, holders_per_stage=holder_count, server_count=server_count)
+
+
+def add_update_delay(settings: Settings, generator: random.Random) -> Settings:
+    """Steps overlap only if a batch waits, so most fleets get batches faster than they compute one."""
+    settings, shape = replace(settings, update_delay=1), settings.shape
+    if generator.random() < 0.3:
+        return settings
+    shape = replace(shape, step_compute_s=max(1.0 / shape.stage_count, shape.step_compute_s))
+    return replace(settings, shape=shape, step_period_s=0.05, max_pending_batches=generator.choice((2, 3, 6)))
 
 
 def share_hosts(settings: Settings, generator: random.Random) -> Settings:
