@@ -175,7 +175,10 @@ class ShardWork:
         return None
 
     def _take_shard_call(self) -> StepTask | None:
-        piece_count, is_concurrent = self._slice_count * self.work.needs_pieces, self._outputs.has_update_delay
+        piece_count, is_concurrent = (
+            self._slice_count * self.work.needs_pieces,
+            self._outputs.has_update_delay,
+        )
         for index in self.work.shards:
             if index not in self._shards:
                 self._shards[index] = _Shard(

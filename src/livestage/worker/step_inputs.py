@@ -221,7 +221,9 @@ class StepInputs:
         if self.record_fetcher.has_record(step):
             return InputSource.RECORDS
         streams = range(MAIN_STREAM, run.spec.shard_count if run else 0)
-        payload_count = sum(stepper.count_inputs(step, stream, key) for stream in streams for key in Direction)
+        payload_count = sum(
+            stepper.count_inputs(step, stream, key) for stream in streams for key in Direction
+        )
         progress = (step, payload_count + len(run.outputs.parts if run else ()), self._reader.received_bytes)
         if progress != self._progress:
             self._progress, self._progress_time = progress, now
@@ -251,7 +253,10 @@ class StepInputs:
         specs = []
         if spec is not None:
             last_step = spec.step + 1 + spec.full_plan.update_delay
-            specs = [spec, *(item for item in view.pending if view.is_holder and spec.step < item.step <= last_step)]
+            specs = [
+                spec,
+                *(item for item in view.pending if view.is_holder and spec.step < item.step <= last_step),
+            ]
         missing = [(item.step, item.batch_digest) for item in specs if self._get_batch(item) is None]
         self._batch_fetcher.set_missing_batches(missing)
 

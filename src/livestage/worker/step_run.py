@@ -20,7 +20,15 @@ from livestage.worker.context import StageContext
 from livestage.worker.pass_run import PassRun
 from livestage.worker.shard_work import ShardWork
 from livestage.worker.step_outputs import StepOutputs, StreamPair, create_streams
-from livestage.worker.step_tasks import ApplyUpdate, BeginStep, FinishBackward, LoadSum, RestoreImage, RunPass, StepTask
+from livestage.worker.step_tasks import (
+    ApplyUpdate,
+    BeginStep,
+    FinishBackward,
+    LoadSum,
+    RestoreImage,
+    RunPass,
+    StepTask,
+)
 
 
 class RunPhase(enum.IntEnum):

@@ -343,7 +343,9 @@ class Stepper:
         check_invariant(not early_run or bool(run and early_run.step == run.step + 1), "two steps overlap")
         if self.outputs:
             first_step, last_step = next(iter(self.outputs)), next(reversed(self.outputs))
-            check_invariant(last_step == self.next_step - (not run) + bool(early_run), "the newest step has outputs")
+            check_invariant(
+                last_step == self.next_step - (not run) + bool(early_run), "the newest step has outputs"
+            )
             check_invariant(len(self.outputs) == last_step - first_step + 1, "the outputs have no gap")
 
     def _count_mismatches(self, step: int) -> int:

@@ -52,7 +52,9 @@ class StreamInputs:
     def handle_message(
         self, sender: str, message: StreamPayload | Announce, view: View, stepper: Stepper
     ) -> None:
-        slot = message.slot if isinstance(message, Announce) else stepper.get_slot(message.step, message.stream)
+        slot = (
+            message.slot if isinstance(message, Announce) else stepper.get_slot(message.step, message.stream)
+        )
         key = StreamKey(message.stream, message.direction, slot)
         subscription = self._subscriptions.get(key)
         if subscription is None or not subscription.accepts_message(sender, message):
