@@ -38,7 +38,7 @@ class _TimedExecutor(SimulatedExecutor):
 
     def compute_piece(self, slice_index: int) -> Buffer:
         piece = super().compute_piece(slice_index)
-        token_count = len(self._backward_digests) * self._count_microbatch_tokens()
+        token_count = len(self._step.shards[self._shard].backward_digests) * self._count_microbatch_tokens()
         self._add_time((_PIECES_S + _TOKEN_S * token_count) / self._spec.slice_count)
         return piece
 
