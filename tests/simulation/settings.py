@@ -69,6 +69,19 @@ SLOW_COPIES = Settings(
     link_bytes_per_s=(1e5,),
 )
 ONE_STAGE = replace(SLOW_COPIES, shape=replace(SLOW_COPIES.shape, stage_count=1))
+# A backlog, and a pipeline that one step alone leaves idle for over half of the time.
+OVERLAPPED = Settings(
+    shape=ModelShape(4, 3, False, 64, 0.4, 0),
+    server_count=16,
+    holders_per_stage=4,
+    data_parallel_size=2,
+    update_delay=1,
+    microbatch_count=8,
+    row_counts=(8,),
+    step_period_s=0.05,
+    max_pending_batches=6,
+    max_latency_s=0.03,
+)
 
 
 @contextlib.contextmanager

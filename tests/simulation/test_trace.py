@@ -1,5 +1,6 @@
 """The critical path of a simulated step, whose parts have known durations."""
 
+from collections import Counter
 from dataclasses import replace
 
 import msgspec
@@ -11,7 +12,7 @@ from livestage.protocol.messages import Direction, Message, StreamPayload
 from livestage.protocol.trace import TraceEvent, TraceRequest, TraceResponse
 from livestage.worker.trace_recorder import MAX_TRACE_BYTES, TraceRecorder
 from tests.simulation.executor import ModelShape
-from tests.simulation.settings import Settings
+from tests.simulation.settings import OVERLAPPED, Settings
 from tests.simulation.simulation import Simulation, create_simulation
 
 SETTINGS = Settings(
@@ -61,6 +62,28 @@ def test_path_explains_the_whole_step(shard_count: int) -> None:
     assert {name for name, duration_s in durations.items() if duration_s > 0} >= expected
     assert (durations[Category.EXCHANGE] > 0) == (shard_count > 1)
     assert durations[Category.WAITING] < 0.1 * sum(durations.values())
+
+
+def test_path_of_an_overlapped_step_covers_its_latency() -> None:
+    with create_simulation(settings=OVERLAPPED) as simulation:
+        simulation.warm_up()
+        simulation.scheduler.run_for(5)
+        account = compute_account(simulation)
+        events = [
+            event
+            for event in decode_events(
+                simulation.cluster.get_holders(0)[0].process.machine._trace, account.step
+            )
+            if event.step == account.step
+        ]
+    names = Counter(event.name for event in events)
+    counts = [
+        names[name] for name in ("BeginStep", "ForwardPass", "BackwardPass", "ApplyUpdate", "WriteRecord")
+    ]
+    assert counts == [1, 4, 4, 1, 1]
+    times = {event.name: event.time for event in reversed(events)}
+    assert account.duration_s == pytest.approx(times["Vote"] - times["BeginStep"], abs=0.1)
+    assert get_durations(account)[Category.WAITING] < 0.1 * account.duration_s
 
 
 @pytest.mark.parametrize("clock_error_s", [0.0, 0.02])

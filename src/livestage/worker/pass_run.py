@@ -26,6 +26,10 @@ class PassRun:
     def has_started_all(self) -> bool:
         return self.started_count == len(self._passes)
 
+    @property
+    def has_started_forward(self) -> bool:
+        return self.started_count >= len(self.microbatches)
+
     def take_pass(self) -> RunPass | None:
         """Return the next pass, if its input has arrived."""
         if self.has_started_all:

@@ -112,6 +112,10 @@ class ShardWork:
         for shard in self._shards.values():
             shard.passes.started_count = shard.started_piece_count = 0
 
+    def take_forward_call(self) -> StepTask | None:
+        """With concurrent shards, forward passes come first, since they have the longest path to the commit."""
+        return self._take_shard_call(is_forward_only=True) if self._outputs.has_update_delay else None
+
     def take_call(self, has_parent: bool) -> StepTask | None:
         """Return the most urgent call whose inputs have arrived. Loading a sum needs the parent version."""
         return (
@@ -174,7 +178,7 @@ class ShardWork:
             return step_tasks.LoadSum(index, parts[SUM_SHARD, index])
         return None
 
-    def _take_shard_call(self) -> StepTask | None:
+    def _take_shard_call(self, is_forward_only: bool = False) -> StepTask | None:
         piece_count, is_concurrent = (
             self._slice_count * self.work.needs_pieces,
             self._outputs.has_update_delay,
@@ -194,6 +198,8 @@ class ShardWork:
                 self._open_shards = {index, *(self._open_shards if is_concurrent else ())}
                 shard.passes.started_count = shard.started_piece_count = 0
                 return step_tasks.BeginShard(index, self.batch)
+            if is_forward_only and shard.passes.has_started_forward:
+                continue
             if shard.passes.has_started_all:
                 shard.started_piece_count += 1
                 return step_tasks.ComputePiece(index, shard.started_piece_count - 1)

@@ -6,9 +6,9 @@ A step is *settled* once its result equals the commit record's and its step reco
 can run, but not apply, before that. Every failure has one remedy: discard the steps that it affects, and load
 the newest remaining image into the executor again.
 
-With an update delay, the step after `run` starts *early*. It runs its passes and exchanges its gradients
-whenever `run` has no call to make, and becomes `run` once that is applied. No result depends on this, so
-after a failure, steps run serially until the failed one has settled.
+With an update delay, the step after `run` starts *early*. It runs its passes and exchanges its gradients, and
+becomes `run` once that is applied. Forward passes have priority, and otherwise the older step has. No result
+depends on this, so after a failure, steps run serially until the failed one has settled.
 
 A holder that gets further work of a sharded step that it has applied *resumes* it: the executor returns
 to the parent version until the work is done or the step commits. The applied image and its vote stay valid.
@@ -16,6 +16,8 @@ to the parent version until the work is done or the step commits. The applied im
 
 import enum
 import math
+from collections.abc import Callable
+from functools import partial
 from dataclasses import dataclass
 from typing import cast
 
@@ -51,8 +53,8 @@ from livestage.worker.watchdog import Watchdog
 
 _MAX_QUEUED_CALLS = 3
 """Enough to keep the executor busy. A sum that other holders wait for queues behind no more than these."""
-_MAX_QUEUED_EARLY_CALLS = 2
-"""The older step's next pass queues behind these in each stage, which adds to that step's latency."""
+_MAX_QUEUED_OVERLAPPING_CALLS = 1
+"""Except forward passes. In each stage, a step's first pass waits for these. See journal/overlapped-steps.md."""
 
 
 class StepperPhase(enum.Enum):
@@ -361,12 +363,19 @@ class Stepper:
         return self.early_run if is_early else self.active_run
 
     def _start_shard_calls(self) -> None:
-        for run, limit in ((self.active_run, _MAX_QUEUED_CALLS), (self.early_run, _MAX_QUEUED_EARLY_CALLS)):
-            if run is not None and run.shards is not None and run.phase is not RunPhase.APPLYING:
-                has_parent = run is not self.early_run
-                while len(self._queued_calls) < limit and (task := run.shards.take_call(has_parent)):
-                    self._queued_calls.add(task)
-                    run.start_task(task)
+        runs = [
+            (run, run.shards) for run in self.active_runs if run.shards and run.phase is not RunPhase.APPLYING
+        ]
+        for run, shards in runs:
+            self._queue_calls(run, shards.take_forward_call, _MAX_QUEUED_CALLS)
+        for run, shards in runs:
+            limit = _MAX_QUEUED_CALLS if self.early_run is None else _MAX_QUEUED_OVERLAPPING_CALLS
+            self._queue_calls(run, partial(shards.take_call, has_parent=run is not self.early_run), limit)
+
+    def _queue_calls(self, run: StepRun, take_call: Callable[[], StepTask | None], limit: int) -> None:
+        while len(self._queued_calls) < limit and (task := take_call()) is not None:
+            self._queued_calls.add(task)
+            run.start_task(task)
 
     def _use_inputs(self, run: StepRun) -> None:
         try:

@@ -1,8 +1,9 @@
 """Accounts for the time from a step's start in the first stage to the last vote that its commit used."""
 
 import enum
+import math
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -72,12 +73,17 @@ class StepAccount(Struct, frozen=True):
 def find_critical_path(timeline: Timeline, step: int, voters: Collection[str]) -> list[Segment]:
     """Return adjoining segments in order, or none if the traces lack the step's start or its votes."""
     spans = [span for span in timeline.spans if span.event.step == step and span.worker in voters]
-    starts = [span.start_time for span in spans if span.event.name == "BeginStep" and span.stage == 0]
+    starts = {
+        span.worker: span.start_time
+        for span in reversed(spans)
+        if span.event.name == "BeginStep" and span.stage == 0
+    }
     first_votes = {span.worker: span for span in reversed(spans) if span.event.name == "Vote"}
     if not starts or not first_votes:
         return []
-    start_time, path = min(starts), []
-    for segment in _iterate_segments(timeline, max(first_votes.values(), key=lambda span: span.end_time)):
+    start_time, path = min(starts.values()), []
+    last_vote = max(first_votes.values(), key=lambda span: span.end_time)
+    for segment in _iterate_segments(timeline, last_vote, starts):
         path.append(segment._replace(start_time=max(start_time, segment.start_time)))
         if segment.start_time <= start_time:
             break
@@ -103,10 +109,11 @@ def summarize_path(step: int, path: Sequence[Segment]) -> StepAccount:
     return StepAccount(step, sum(parts.values()), shares, rank_shares(workers), rank_shares(links))
 
 
-def _iterate_segments(timeline: Timeline, span: Span) -> Iterator[Segment]:
-    """Go back in time from the vote `span`, until the first stage begins its step or works on an earlier one.
+def _iterate_segments(timeline: Timeline, span: Span, starts: Mapping[str, float]) -> Iterator[Segment]:
+    """Go back in time from the vote `span`, until the first stage begins its step, or has yet to.
 
-    If the trace ends before that, the last segment has no start.
+    `starts` has those times by worker. Overlapping steps share the executors, so the path can include their
+    calls. If the trace ends before the start, the last segment has none.
     """
     step = span.event.step
     visited: set[Span] = set()
@@ -115,13 +122,13 @@ def _iterate_segments(timeline: Timeline, span: Span) -> Iterator[Segment]:
         event, previous, location = span.event, span.predecessor, (span.worker, span.stage)
         category = _CATEGORIES.get(event.name)
         if event.kind is EventKind.TASK:
-            if span.stage == 0 and event.step < step:
+            if span.stage == 0 and event.step < step and span.start_time < starts.get(span.worker, math.inf):
                 return
             default = Category.OTHER_CALLS if event.track == Lane.COMPUTE.value else Category.DISK
             call_time = span.start_time + event.ipc_s
             yield Segment(category or default, event.name, call_time, span.end_time, *location)
             yield Segment(Category.OVERHEAD, "IPC", span.start_time, call_time, *location)
-            if span.stage == 0 and event.name == "BeginStep":
+            if span.stage == 0 and (event.name, event.step) == ("BeginStep", step):
                 return
         if previous is None:  # The cause is a timer, or a message of a node without a trace.
             previous = span.last_call
