@@ -113,7 +113,7 @@ class ShardWork:
             shard.passes.started_count = shard.started_piece_count = 0
 
     def take_forward_call(self) -> StepTask | None:
-        """With concurrent shards, forward passes come first, since they have the longest path to the commit."""
+        """With an update delay, forward passes come first, since they are furthest from the commit."""
         return self._take_shard_call(is_forward_only=True) if self._outputs.has_update_delay else None
 
     def take_call(self, has_parent: bool) -> StepTask | None:

@@ -17,8 +17,8 @@ to the parent version until the work is done or the step commits. The applied im
 import enum
 import math
 from collections.abc import Callable
-from functools import partial
 from dataclasses import dataclass
+from functools import partial
 from typing import cast
 
 from livestage.protocol.digests import Buffer
@@ -54,7 +54,7 @@ from livestage.worker.watchdog import Watchdog
 _MAX_QUEUED_CALLS = 3
 """Enough to keep the executor busy. A sum that other holders wait for queues behind no more than these."""
 _MAX_QUEUED_OVERLAPPING_CALLS = 1
-"""Except forward passes. In each stage, a step's first pass waits for these. See journal/overlapped-steps.md."""
+"""Except forward passes, which wait for these in each stage. See journal/overlapped-steps.md."""
 
 
 class StepperPhase(enum.Enum):
