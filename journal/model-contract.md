@@ -109,4 +109,4 @@ It compared ordinary models with a plain PyTorch loop, on batches of varying siz
 
 A branch on a new shape escaped the audit in a stage with a time-major input. The previous stage could send the row dimension, but only its discarded audit pass knows that, and
 a payload must not depend on which shapes a process has seen. One microbatch for all such models would also refuse them with shards. So the manifest stores the dimension that `check` finds
-with 7 and 11 rows, and the audit follows the rows through a linear layer's flattening. An input that is already flattened stays open: its shape does not show whether rows or positions vary faster.
+with 7 and 11 rows, and the audit follows the rows through a linear layer's flattening. The shape of an input that is already flattened does not show whether rows or positions vary faster, but the stage that flattened it knows. So `check` follows the rows' period in memory through each stage, and stores a character for each input of the next (`row_layouts`). That replaced the case for linear layers, and covers the smaller inputs. Assuming the order was not built, since a wrong guess halts a correct model whenever the length is a multiple of the row count. Sending the layout in the payload would also serve an upgraded job, which has no trial, but a replay runs no audit and must give the same bytes.

@@ -79,8 +79,8 @@ def start_pipeline(job):
     manifest = build_manifest(job)
     config = replace(manifest.config, microbatch_count=manifest.microbatch_count)
     pipeline = LocalPipeline(config, min_microbatch_rows=manifest.min_microbatch_rows)
-    for executor, dimension in zip(pipeline.executors, manifest.row_dimensions or (), strict=False):
-        executor.row_dimension = dimension
+    for executor, layouts in zip(pipeline.executors, manifest.row_layouts or (), strict=False):
+        executor.row_layouts = layouts
     return pipeline
 
 

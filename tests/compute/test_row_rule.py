@@ -218,15 +218,39 @@ class FlattenedModel(FunctionModel):
     build_unsplit = TimeMajorModel.build_unsplit
 
 
-FLATTENED_ROWS = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the shapes do not show the order of flattened rows"
-)
+class AlternatingModel(FunctionModel):
+    """The first stage flattens a time-major tensor, and computes on it."""
+
+    class Input(nn.Linear):
+        def forward(self, values):
+            return super().forward(values.transpose(0, 1).flatten(0, 1)).tanh(), torch.arange(values.shape[1])
+
+    class Layer(FunctionLayer):
+        def forward(self, arguments):
+            return super().forward(arguments[0].relu().unflatten(0, (len(arguments[1]), -1)).transpose(0, 1))
+
+    build_unsplit = TimeMajorModel.build_unsplit
+
+
+class SmallInputModel(FunctionModel):
+    """The function gets only the smaller one of the second stage's inputs."""
+
+    class Input(nn.Linear):
+        def forward(self, values):
+            return super().forward(values).repeat(1, 1, 2), values.sin().transpose(0, 1)
+
+    class Layer(FunctionLayer):
+        def forward(self, arguments):
+            return arguments[0][..., :WIDTH] + super().forward(arguments[1].transpose(0, 1))
+
+    build_unsplit = TimeMajorModel.build_unsplit
+
+
+LAYOUT_MODELS = [TimeMajorModel, FlattenedModel, AlternatingModel, SmallInputModel]
 
 
 @pytest.mark.parametrize("length", [9, 12])
-@pytest.mark.parametrize(
-    "model", [FrozenStartModel, TimeMajorModel, pytest.param(FlattenedModel, marks=FLATTENED_ROWS)]
-)
+@pytest.mark.parametrize("model", [FrozenStartModel, *LAYOUT_MODELS])
 def test_branch_on_a_new_shape_halts_with_another_input(model, length):
     pipeline = start_pipeline(create_job(model, name="mean", min_length=EXAMPLE_LENGTH + 1))
     pipeline.run_step(create_batch(5))
@@ -234,17 +258,34 @@ def test_branch_on_a_new_shape_halts_with_another_input(model, length):
         pipeline.run_step(create_batch(length))
 
 
+UNKNOWN_LAYOUT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no trial has run")
+
+
+@pytest.mark.parametrize(
+    "model", [FrozenStartModel, TimeMajorModel, pytest.param(FlattenedModel, marks=UNKNOWN_LAYOUT)]
+)
+def test_branch_on_a_new_shape_halts_in_an_upgraded_job(model):
+    pipeline = start_pipeline(create_job(model, name="mean", min_length=EXAMPLE_LENGTH + 1))
+    for executor in pipeline.executors:
+        executor.row_layouts = None
+    pipeline.run_step(create_batch(5))
+    with pytest.raises(InvalidInputError, match="rule 'rows'"):
+        pipeline.run_step(create_batch(9))
+
+
 @pytest.mark.parametrize("name", ["time_major", "recurrent", "heads"])
-def test_time_major_input_halts_at_no_length(tmp_path, name):
-    pipeline = start_pipeline(create_job(TimeMajorModel, name=name))
+@pytest.mark.parametrize("model", LAYOUT_MODELS)
+def test_independent_rows_of_another_input_halt_at_no_length(tmp_path, model, name):
+    pipeline = start_pipeline(create_job(model, name=name))
     assert pipeline.job.microbatch_count == 4
     assert_equals_unsplit(pipeline, [create_batch(length) for length in (1, 2, 4, 8, 9)], tmp_path)
 
 
-def test_executor_of_a_worker_gets_the_row_dimension():
-    manifest = build_manifest(create_job(TimeMajorModel))
-    dimensions = [create_stage_executor(manifest, stage, False).row_dimension for stage in range(3)]
-    assert dimensions == [None, 1, 0]
+@pytest.mark.parametrize(("model", "expected"), [*zip(LAYOUT_MODELS, ["1", "0-", "a-", "01"], strict=True)])
+def test_executor_of_a_worker_gets_the_row_layouts(model, expected):
+    manifest = build_manifest(create_job(model))
+    layouts = [create_stage_executor(manifest, stage, False).row_layouts for stage in range(3)]
+    assert layouts == ["", expected, "0"]
 
 
 class PositionModel(FunctionModel):

@@ -27,5 +27,5 @@ def create_stage_executor(
         options["initial_options_patch"] = manifest.initial_options_patch
     executor = executor_class(manifest.config, stage, **options)
     executor.is_replaying = is_replaying
-    executor.row_dimension = manifest.row_dimensions[stage] if manifest.row_dimensions else None
+    executor.row_layouts = manifest.row_layouts[stage] if manifest.row_layouts else None
     return executor
