@@ -85,3 +85,11 @@ a refusal can still follow. The rows that the id check needs are stored, since w
 | 2,000 files of 20 rows | 5.1 to 5.3 | 15.5 to 18.4 | 78, 165 |
 
 A source that fits into the sample is parsed twice. Small files and wide tables pay for the regular expressions that pyarrow compiles in each call. The sample and its copies take up to 450 MB.
+
+## Three checks that came too late
+
+| Problem | Rule | Cost |
+|---|---|---|
+| With `--follow`, a growing file's notation was checked with 5% of the time, so the rows of a second day could be read in the wrong order | It is checked before each read until its rows exclude another notation, and never afterwards | One check of 32 MB takes 0.7 to 1.2 s. Only a file that has shown no decimal mark, or one day up to the 12th, repeats it |
+| A stream submitted up to 14 batches after a metric began to contradict its role, although it had read the rows that show it | Up to 8 series of each metric are checked with a whole chunk before its first batch | 0.02 of 1.69 s for 590 batches of 500 series, in one run. Rows that arrive one by one still need their evidence |
+| A first row such as `[deleted],[removed],` or `(100),(200)` was skipped as units, and so was each equal row. All 7 such test files lost rows or got a message about a later line | A line with brackets is units only if it has one above a number or a date. Otherwise the command asks | `(name),-` and `(1),(2)` now need a key. Reading them as rows was tried first, and silently added a row |

@@ -238,7 +238,7 @@ def test_role_outlives_restarts_and_rows_that_contradict_it(tmp_path, first, lat
     for part in (create_table(rx_bytes=later)[40:], table[:0]):
         with pytest.raises(SchemaError, match=f'`columns.rx_bytes = "{role}"`'):
             feed_table(tmp_path, part, cluster)
-        assert 5 <= len(cluster.batches) < 20
+        assert len(cluster.batches) == 5
     feed_table(tmp_path, table[:0], cluster, columns={"rx_bytes": role})
     assert len(cluster.batches) == 139
 

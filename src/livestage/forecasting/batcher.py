@@ -163,6 +163,7 @@ class WindowBatcher(SeriesBatcher):
         observations, row_indices = observations.select(is_unknown), row_indices[is_unknown]
         bounds = np.append(np.flatnonzero(np.diff(row_indices, prepend=-1)), len(row_indices))
         later_counts = np.append(0, np.cumsum(counts.mark_later(rows.times[row_indices[bounds[:-1]]])))
+        dataset.check_roles(observations, (len(bounds) - 1) // self.rows_per_batch - 1)
         start = 0
         while start < len(bounds) - 1:
             # Add the fewest rows that can complete a batch. More than are retained would not all count.

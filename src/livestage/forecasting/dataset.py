@@ -36,6 +36,8 @@ from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 from livestage.protocol.errors import InvalidInputError
 
 MAX_CACHED_SERIES = 1024
+MAX_PREVIEWED_SERIES = 8
+"""Of each metric."""
 MAX_PART_OBSERVATIONS = 1 << 20
 MIN_UNIX_TIME = 1e8
 """In a source that has both dates and indices, a smaller time is an index."""
@@ -63,6 +65,7 @@ class SeriesDataset:
         self.schema = schema
         self.index = SeriesIndex()
         self.store = SeriesStore(max_observation_count)
+        self._max_observation_count = max_observation_count
         self._is_stream = max_observation_count is not None
         self.roles = MetricRoles(self.index, self._get_sample, notices, self._is_stream)
         self.trainable_indices: list[int] = []
@@ -95,6 +98,34 @@ class SeriesDataset:
                 bisect.insort(self.trainable_indices, series_index, key=self.index.encoded_keys.__getitem__)
                 self.roles.members.setdefault(get_role_key(key), []).append(series_index)
         return is_new
+
+    def check_roles(self, observations: Observations, batch_count: int) -> None:
+        """Raise the `SchemaError` of a metric whose role `observations` will contradict. None is added.
+
+        A contradiction needs several observations, and the batches in between would misread the first ones.
+        The work is limited by `batch_count`, which is the number of those batches.
+        """
+        if (count := min(batch_count, MAX_PREVIEWED_SERIES)) <= 0 or not self.roles.members:
+            return
+        groups = [members[:: -(-len(members) // count)] for members in self.roles.members.values()]
+        preview, schema = self._create_preview(np.concatenate(groups), observations), self.schema
+        for indices in groups:
+            suspects = [index for index in indices if preview.roles.has_contradiction(index, schema)]
+            suspects = [index for index in suspects if not self.roles.has_contradiction(index, schema)]
+            if 2 * len(suspects) >= len(indices):
+                all_indices = np.arange(len(self.index.encoded_keys))
+                self._create_preview(all_indices, observations).get_series(suspects[0])
+
+    def _create_preview(self, indices: IndexArray, observations: Observations) -> "SeriesDataset":
+        """Return a data set with the series `indices` as they are after `observations`."""
+        notices = Notices(lambda _: None)
+        preview = SeriesDataset(self.schema, notices, self._max_observation_count)
+        preview.index, preview._time_table = self.index, self._time_table
+        preview.roles = MetricRoles(self.index, preview._get_sample, notices, self._is_stream)
+        preview.roles.decided = dict(self.roles.decided)
+        preview.add_observations(self.store.export_observations(indices))
+        preview.add_observations(observations.select(np.isin(observations.series_indices, indices)))
+        return preview
 
     def extend_series(self, key: SeriesKey, times: FloatArray, values: FloatArray) -> None:
         """Add the observations that are before or after all that the series has."""

@@ -82,6 +82,17 @@ class MetricRoles:
         self._notices.report_once(f"this series is not used: {error}", ("unused series", series_index))
         return None
 
+    def has_contradiction(self, series_index: int, schema: Schema) -> bool:
+        key = self._index.get_key(series_index)
+        return self._find_contradiction(key, self._get_role(key, schema), series_index, schema) is not None
+
+    def _find_contradiction(
+        self, key: SeriesKey, role: Role, series_index: int, schema: Schema
+    ) -> str | None:
+        if role in (Role.VALUE, Role.RISING_GAUGE) or schema.counter_columns is not None:
+            return None
+        return trends.find_contradiction(_get_metric(key), role, self._get_sample(series_index))
+
     def _report_roles(self, schema: Schema) -> None:
         gauges, cumulative = list[str](), list[str]()
         for role_key in sorted(self.members.keys() - self._reported_keys):
@@ -113,11 +124,9 @@ class MetricRoles:
 
     def _find_error(self, series_index: int, role: Role, schema: Schema) -> SchemaError | None:
         key, sample = self._index.get_key(series_index), self._get_sample(series_index)
-        problem, role_key = None, get_role_key(key)
+        problem, role_key = self._find_contradiction(key, role, series_index, schema), get_role_key(key)
         if role is Role.VALUE:
             problem = "may be a cumulative counter, or totals per interval that are constant or grow"
-        elif role is not Role.RISING_GAUGE and schema.counter_columns is None:
-            problem = trends.find_contradiction(_get_metric(key), role, sample)
         if problem:
             roles = (trends.select_counter_role(_get_metric(key), [sample]), Role.RISING_GAUGE)
             return SchemaError(
