@@ -1,47 +1,15 @@
-"""Finds model code that adds a gradient of its own in a backward pass, as an injected auxiliary loss does.
-
-Such a gradient's weight in a microbatch is unknown: the loss may be a mean, a sum, or a function of the
-whole batch. The test is to call the code again with zeros, which any derivative maps to zeros.
-"""
+"""Records the backward code of an earlier `compute_version`, including hooks that change a gradient."""
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
-import torch.utils.checkpoint
 from torch.autograd.function import BackwardCFunction
-from torch.utils._pytree import tree_leaves, tree_map_only
 
-_UNRECORDED_MODULES = (
-    *(f"livestage.compute.step.{name}" for name in ("linear", "dense_block", "recurrence")),
-    torch.utils.checkpoint.__name__,
-)
-
-
-class BackwardCall(NamedTuple):
-    name: str
-    function: Callable[..., Any]
-    gradients: Sequence[Any]
-
-    def is_injecting(self) -> bool:
-        try:
-            with torch.no_grad():
-                results = self.function(*tree_map_only(torch.Tensor, torch.zeros_like, self.gradients))
-        except (AttributeError, LookupError, TypeError):  # The first call released what the function saved.
-            return False
-        tensors = (item for item in tree_leaves(results) if isinstance(item, torch.Tensor))
-        return any(bool((tensor.to_dense().abs() > 0).any()) for tensor in tensors)
-
-
-class BackwardRecorder(NamedTuple):
-    calls: list[BackwardCall]
-    """Gets each call of an autograd function's `backward`, and of a hook that changes a gradient."""
-    on_exposure: Callable[[torch.Tensor], None]
-    """Called with each gradient before model code receives it."""
-
+from livestage.compute.guards.backward_code import UNRECORDED_MODULES, BackwardCall, BackwardRecorder
 
 _recorder: ContextVar[BackwardRecorder | None] = ContextVar("backward_recorder", default=None)
 
@@ -76,10 +44,12 @@ def _intercept_backward_code() -> None:
 
     def apply_and_record(context: Any, *gradients: Any) -> Any:
         function = context._forward_cls
-        if function.__module__ not in _UNRECORDED_MODULES:
+        if function.__module__ not in UNRECORDED_MODULES:
             _expose_gradients(*gradients)
             name = f"{function.__qualname__}.backward"
-            _record_call(BackwardCall(name, functools.partial(apply_backward, context), gradients))
+            _record_call(
+                BackwardCall(name, functools.partial(apply_backward, context), gradients, is_audited=False)
+            )
         return apply_backward(context, *gradients)
 
     def register_recorded_hook(tensor: torch.Tensor, hook: Callable[..., Any]) -> Any:
@@ -91,7 +61,7 @@ def _intercept_backward_code() -> None:
                 gradient, "_version", None
             ):
                 name = f"the hook {getattr(hook, '__qualname__', type(hook).__name__)}"
-                _record_call(BackwardCall(name, hook, [gradient]))
+                _record_call(BackwardCall(name, hook, [gradient], is_audited=False))
             return result
 
         return register_hook(tensor, hook if _recorder.get() is None else call_and_record)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import torch
 
+from livestage.compute.guards.backward_code import BackwardCall, BackwardRecorder
 from livestage.compute.guards.generators import seed_generators
 from livestage.compute.guards.global_flags import Flags, refuse_flag_changes, use_flags
 from livestage.compute.guards.host_inputs import HostInputs
@@ -15,7 +16,7 @@ from livestage.compute.guards.uninitialized import zero_new_tensors
 from livestage.compute.state.object_graph import Change
 from livestage.compute.step.gradients import StageGradients
 from livestage.compute.step.losses import Tensors
-from livestage.legacy.guards.backward_code import BackwardCall, BackwardRecorder, record_backward_calls
+from livestage.legacy.guards.backward_code import record_backward_calls
 from livestage.legacy.state.stage_state import LegacyStageState
 
 
