@@ -11,6 +11,7 @@ from livestage.protocol.job import MAX_SHARD_COUNT
 from livestage.protocol.messages import MAIN_STREAM, NO_VERSION, CopyProgress, Direction, Message, View, Vote
 from livestage.protocol.records import StageCommit
 from livestage.protocol.releases import list_releases
+from livestage.protocol.speeds import HolderSpeed
 from livestage.protocol.state import StateImage
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.worker_disk import StageFiles, get_checkpoint_path
@@ -53,7 +54,7 @@ class StageSession:
         self._rollback = RollbackLoader(context)
         self._inputs = StepInputs(context, self._keeper.records, self._reader, self._rollback)
         self._publications: dict[StreamKey, Publication] = {}
-        self._gradient_servers = [GradientServer(context) for _ in range(STEP_SLOT_COUNT)]
+        self._gradient_server = GradientServer(context)
         self._last_vote: tuple[Vote | None, int, float] = (None, 0, 0.0)
         """With its term, and the time at which to repeat it."""
         self.handle_view(view)
@@ -68,8 +69,7 @@ class StageSession:
         self._rollback.set_target(view.rollback)
         self._keeper.reserved_disk_bytes = self._rollback.reserved_disk_bytes
         self._inputs.streams.handle_view(view)
-        for server in self._gradient_servers:
-            server.handle_view(view)
+        self._gradient_server.handle_view(view)
         for publication in self._publications.values():
             publication.handle_view(view)
         self._update_parts()
@@ -90,12 +90,11 @@ class StageSession:
                 key = StreamKey(message.stream, message.direction, message.slot)
                 if (publication := self._find_publication(key)) is not None:
                     publication.handle_message(sender, message, self.stepper.outputs)
-            case messages.GradientPayload() | messages.GradientInventory():
+            case messages.GradientPayload() | messages.GradientInventory() | messages.GradientOffer():
                 self._inputs.handle_gradient_message(sender, message, self.view, self.stepper)
                 self._update_after_progress(message.step)
             case messages.GradientRequest() | messages.GradientPoll():
-                server = self._gradient_servers[message.step % STEP_SLOT_COUNT]
-                server.handle_message(sender, message, self.view, self.stepper.outputs)
+                self._gradient_server.handle_message(sender, message, self.view, self.stepper.outputs)
             case messages.ReadRequest():
                 self._serve_range(sender, message)
             case messages.PinRequest() | messages.PinRelease():
@@ -212,6 +211,9 @@ class StageSession:
     def create_rollback_report(self) -> messages.RollbackReport | None:
         return self._rollback.create_report(self._keeper.has_reserved_disk_space())
 
+    def estimate_speed(self) -> HolderSpeed | None:
+        return self._context.speed_meter.estimate_speed()
+
     def get_transfer_s(self) -> dict[str, float]:
         return self._inputs.streams.meter.transfer_s
 
@@ -324,8 +326,7 @@ class StageSession:
     def _send_outputs(self) -> None:
         for publication in self._publications.values():
             publication.send_payloads(self.stepper.outputs)
-        for server in self._gradient_servers:
-            server.send_parts(self.view, self.stepper.outputs)
+        self._gradient_server.send_parts(self.view, self.stepper.outputs)
 
     def _settle_step(self, run: StepRun) -> None:
         is_durable = self._keeper.records.store_record(run.record)

@@ -19,6 +19,7 @@ from livestage.protocol.messages import (
     BatchResponse,
     Direction,
     GradientInventory,
+    GradientOffer,
     GradientPayload,
     ReadResponse,
     View,
@@ -94,16 +95,22 @@ class StepInputs:
         )
 
     def handle_gradient_message(
-        self, sender: str, message: GradientPayload | GradientInventory, view: View, stepper: Stepper
+        self,
+        sender: str,
+        message: GradientPayload | GradientInventory | GradientOffer,
+        view: View,
+        stepper: Stepper,
     ) -> None:
         fetcher = self._gradients[stepper.get_slot(message.step, 0)]
         if isinstance(message, GradientInventory):
             fetcher.handle_inventory(sender, message, view)
+        elif isinstance(message, GradientOffer):
+            fetcher.handle_offer(sender, message)
         elif (
             (run := stepper.find_active_run(message.step)) is not None
             and message.stage == self._context.stage
             and message.generation in (run.generation, VERIFIED_GENERATION)
-            and fetcher.accept_part(sender, message.step, message.part)
+            and fetcher.accept_part(sender, message)
         ):
             stepper.add_gradient_part(run, message.part, message.payload)
 

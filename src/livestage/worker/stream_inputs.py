@@ -65,6 +65,7 @@ class StreamInputs:
         subscription.record_payload(sender)
         if key in self._requests:
             self.meter.record_payload(sender, message, self._context.outbox.now)
+            self._context.speed_meter.record_payload(sender, message, self._context.outbox.now)
             stepper.add_payload(message)
             self._update_position(view, stepper, key)
 
