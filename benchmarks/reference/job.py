@@ -55,10 +55,16 @@ def _derive_manifest(options: Namespace) -> JobManifest:
     if options.scale:
         return build_manifest(job)
     trial = build_manifest(create_job(options, TRIAL_WIDTH))
-    one_row_job = create_dense_job(job.stage_count, options.width, TOKENS_PER_ROW, 1, seed=job.seed)
-    one_row_job = replace(one_row_job, options=job.options | {"batch_rows": 1})
-    key = msgspec.json.encode(one_row_job)
-    full_size = _load_or_build(options.cache_directory, key, lambda: build_manifest(one_row_job))
+    two_row_job = replace(
+        job,
+        options=job.options | {"batch_rows": 2},
+        microbatch_count=2,
+        data_parallel_size=2,
+        computations_per_shard=2,
+        holders_per_stage=4,
+    )
+    key = msgspec.json.encode(two_row_job)
+    full_size = _load_or_build(options.cache_directory, key, lambda: build_manifest(two_row_job))
     stages = tuple(
         replace(stage, activation_bytes=trial_stage.activation_bytes * options.width // TRIAL_WIDTH)
         for stage, trial_stage in zip(full_size.stages, trial.stages, strict=True)
