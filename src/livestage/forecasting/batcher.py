@@ -13,7 +13,8 @@ from livestage.feed.notices import Notices
 from livestage.feed.rows import Rows
 from livestage.feed.schema import VALUE_ROLES, Role, Schema
 from livestage.feed.source import Source
-from livestage.forecasting.dataset import SeriesDataset, read_series
+from livestage.forecasting.collector import read_series
+from livestage.forecasting.dataset import SeriesDataset
 from livestage.forecasting.id_checks import IdMonitor
 from livestage.forecasting.options import FORECASTER_MODEL, get_forecaster_options
 from livestage.forecasting.series import FloatArray, Series
@@ -85,6 +86,9 @@ class WindowBatcher(SeriesBatcher):
         """The rows up to the end of the last batch."""
         self._has_submitted = False
         """Then a due batch waits for a trainable series, which a lost state may have yet to read again."""
+
+    def get_model_options(self) -> AnyWindowOptions:
+        return self._model_options
 
     def copy_model(self, other: Self) -> None:
         self._model_options = other._model_options

@@ -2,7 +2,7 @@
 
 import bisect
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from pathlib import Path
 
@@ -14,10 +14,13 @@ from livestage.feed.column_names import normalize_name
 from livestage.feed.notices import Notices
 from livestage.feed.rows import Rows
 from livestage.feed.schema import VALUE_ROLES, Role, Schema
-from livestage.feed.source import Source, iterate_all_rows
 from livestage.forecasting import collisions
-from livestage.forecasting.id_checks import IdMonitor
-from livestage.forecasting.metrics import MetricRoles, get_role_key, get_stated_role
+from livestage.forecasting.metrics import (
+    MAX_UNDECIDED_OBSERVATIONS,
+    MetricRoles,
+    get_role_key,
+    get_stated_role,
+)
 from livestage.forecasting.series import (
     COUNTER_ROLES,
     FloatArray,
@@ -63,6 +66,7 @@ class SeriesDataset:
         self.schema = schema
         self.index = SeriesIndex()
         self.store = SeriesStore(max_observation_count)
+        self._gaps = SeriesStore(max_observation_count)
         self._is_stream = max_observation_count is not None
         self.roles = MetricRoles(self.index, self._get_sample, notices, self._is_stream)
         self.trainable_indices: list[int] = []
@@ -116,35 +120,42 @@ class SeriesDataset:
     def check_collisions(self, series_index: int) -> None:
         self._create_checked_grid(series_index, is_counter=False)
 
-    def list_series(self, source_name: str, parts: Sequence[Rows]) -> list[Series]:
-        """Return the usable series. The added `parts` show which of them end with rows without a value."""
+    def add_gaps(self, rows: Rows) -> None:
+        """Record the missing values of the known series, which show the ones that end without a value."""
+        self._gaps.reserve_series(len(self.index.encoded_keys))
+        for items in self.index.iterate_gaps(rows, self.schema):
+            self._gaps.add_observations(items)
+
+    def iterate_series(self, source_name: str, retained_slot_count: int | None = None) -> Iterator[Series]:
+        """Yield the usable series. Each then discards the observations before its `retained_slot_count`."""
         self.check_trainable(source_name)
         self.report_unused_data()
-        gaps, all_series = self._collect_gaps(parts), []
+        self._gaps.reserve_series(len(self.index.encoded_keys))
+        end_time = self.store.get_last_times(np.array(self.trainable_indices)).max()
+        name_counts = Counter(self.index.get_key(index).get_name() for index in self.trainable_indices)
+        empty_names, gap_names = [], []
         for series_index in self.trainable_indices:
             series = self._build_series(series_index)
-            times, gap_times = self._get_sample(series_index).times, gaps.get_observations(series_index)[0]
-            if series.slot_count and len(gap_times) and gap_times[-1] > times[-1]:
-                has_dates = self._has_dates(times)
-                if not has_dates and series.axis.scale is SECONDS:
-                    times, gap_times = map(self._time_table.convert_indices, (times, gap_times))
-                slot_count = count_trailing_slots(series.axis, times, gap_times, has_dates)
-                series = replace(series, axis=series.axis._replace(trailing_slot_count=slot_count))
-            all_series.append(series)
-        name_counts = Counter(series.name for series in all_series)
-        for position, series in enumerate(all_series):
             if name_counts[series.name] > 1:
-                kinds = self.index.get_key(self.trainable_indices[position]).kinds
-                all_series[position] = replace(series, name=f"{','.join(kinds)}/{series.name}")
-        empty_names = [series.name for series in all_series if not series.slot_count]
+                series = replace(
+                    series, name=f"{','.join(self.index.get_key(series_index).kinds)}/{series.name}"
+                )
+            if not series.slot_count:
+                empty_names.append(series.name)
+                continue
+            if self._gaps.counts[series_index]:
+                series = self._add_trailing_slots(series_index, series, end_time)
+            if series.axis.trailing_slot_count:
+                gap_names.append(series.name)
+            if retained_slot_count is not None:
+                self._discard_old_observations(series_index, retained_slot_count / series.slot_count)
+            yield series
         self._notices.report_names("series that have no usable value", empty_names)
-        gap_names = [series.name for series in all_series if series.axis.trailing_slot_count]
         self._notices.report_names("series whose last rows have no value", gap_names)
-        if len(empty_names) == len(all_series):
+        if len(empty_names) == len(self.trainable_indices):
             raise InvalidInputError(
                 f"{source_name}: no counter has an increase between two consecutive polls"
             )
-        return [series for series in all_series if series.slot_count]
 
     def check_trainable(self, source_name: str) -> None:
         if not self.store.counts.any():
@@ -250,33 +261,30 @@ class SeriesDataset:
             collisions.check_slots(name, times, grid.offsets, values)
         return grid, values
 
-    def _collect_gaps(self, parts: Sequence[Rows]) -> SeriesStore:
-        """Rows after the last value of all series are not measured yet."""
-        end_time = max(self._get_sample(index).times[-1] for index in self.trainable_indices)
-        gaps = SeriesStore()
-        gaps.reserve_series(len(self.index.encoded_keys))
-        for rows in (rows for rows in parts if not rows.is_time_table):
-            for items in self.index.iterate_gaps(rows, self.schema):
-                gaps.add_observations(items.select(items.points.real <= end_time))
-        return gaps
+    def _add_trailing_slots(self, series_index: int, series: Series, end_time: float) -> Series:
+        """Rows after `end_time`, the last value of all series, are not measured yet."""
+        times, gap_times = self._get_sample(series_index).times, self._gaps.get_observations(series_index)[0]
+        gap_times = gap_times[gap_times <= end_time]
+        if not len(gap_times) or gap_times[-1] <= times[-1]:
+            return series
+        has_dates = self._has_dates(times)
+        if not has_dates and series.axis.scale is SECONDS:
+            times, gap_times = map(self._time_table.convert_indices, (times, gap_times))
+        slot_count = count_trailing_slots(series.axis, times, gap_times, has_dates)
+        return replace(series, axis=series.axis._replace(trailing_slot_count=slot_count))
 
-
-def read_series(source: Source, notices: Notices) -> list[Series]:
-    """Return the series of `source` that are long enough to train on."""
-    parts = list(iterate_all_rows(source))
-    dataset = SeriesDataset(source.schema, notices)
-    monitor = IdMonitor()
-    for rows in parts:
-        monitor.check_rows(rows, source.schema)
-        dataset.add_observations(dataset.convert_rows(rows)[0])
-    return dataset.list_series(source.name, parts)
+    def _discard_old_observations(self, series_index: int, retained_share: float) -> None:
+        """Retain that share of the series' period, and enough observations to check its role."""
+        times = self._get_sample(series_index).times
+        first_count = int(times.searchsorted(times[-1] - retained_share * (times[-1] - times[0])))
+        if (count := min(first_count - 2, len(times) - MAX_UNDECIDED_OBSERVATIONS)) > 0:
+            for store in (self.store, self._gaps):
+                store.discard_before(series_index, times[count])
+            self._cache.pop(series_index, None)
 
 
 def load_series(path: Path, stated: Schema | None = None, notices: Notices | None = None) -> list[Series]:
     """Read a CSV file, a directory of them, or standard input if `path` is `-`. Short series are omitted."""
-    # The proposer builds a data set from its sample.
-    from livestage.feed.files.opening import open_source
-    from livestage.forecasting.proposal import propose_series
+    from livestage.forecasting.collector import load_collector  # It imports this module.
 
-    notices = notices or Notices()
-    return read_series(open_source(path, stated or Schema(), notices, propose_series), notices)
+    return list(load_collector(path, stated, notices).iterate_series())

@@ -5,6 +5,7 @@ after the split, and only observed targets count. Errors are divided by the stan
 before the split, averaged per series, and then averaged over the series with equal weight.
 """
 
+import contextvars
 import functools
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -23,8 +24,11 @@ from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.guards.generators import seed_generators
 from livestage.compute.guards.global_variables import GlobalVariables
 from livestage.compute.guards.repetition import suppress_output
+from livestage.compute.int8_layers import quantize_linear_layers
 from livestage.compute.model import ModuleModel, StageSequential
 from livestage.compute.numerics import activate_profile, get_core_count
+from livestage.compute.numerics.fast_operators import are_fast_operators_enabled
+from livestage.compute.numerics.threaded_operators import install_threaded_operators
 from livestage.compute.partition.building import build_partial_module
 from livestage.compute.partition.forward_run import call_module
 from livestage.compute.state.assigned_buffers import AssignedBuffers
@@ -38,10 +42,10 @@ from livestage.forecasting.series import FloatArray, IndexArray, Series
 from livestage.forecasting.time_scales import SECONDS_PER_DAY
 from livestage.forecasting.trained_state import TrainedStateLoader
 from livestage.forecasting.window_model import WindowModel, check_forecast
-from livestage.forecasting.windows import AnyWindowOptions, build_history_batch, compute_normalization
+from livestage.forecasting.windows import AnyWindowOptions, build_history_batch, restore_values
 from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import JobConfig
+from livestage.protocol.job import JobConfig, MatmulPrecision
 from livestage.protocol.text import format_names
 from livestage.storage.snapshots import SnapshotReader
 
@@ -86,6 +90,13 @@ class Forecaster:
         self._model = model
         self._module = module
         self._loaders = loaders
+        self._is_int8 = False
+
+    def quantize_layers(self) -> None:
+        """Use int8 products from now on, as the fleet does with that `matmul_precision`."""
+        quantize_linear_layers(self._module)
+        install_threaded_operators()
+        self._is_int8 = True
 
     def predict_values(self, history: FloatArray) -> FloatArray:
         """Map [rows, context_length] values to the [rows, horizon] values that follow them.
@@ -109,12 +120,13 @@ class Forecaster:
     def _predict_rows(self, history: FloatArray) -> FloatArray:
         batch = build_history_batch(history, self.options)
         with torch.no_grad(), report_model_errors("the forecast"):
-            output = self._call_module({name: torch.from_numpy(array) for name, array in batch.items()})
+            tensors = {name: torch.from_numpy(array) for name, array in batch.items()}
+            context = contextvars.copy_context()
+            context.run(are_fast_operators_enabled.set, self._is_int8)
+            output = context.run(self._call_module, tensors)
             if isinstance(self._model, WindowModel):
                 output = check_forecast(self._model.get_forecast(output), len(history), self.options.horizon)
-        offset, scale = compute_normalization(history)
-        lower_bound = np.where(history.min(axis=1, keepdims=True) < 0, -np.inf, 0.0)
-        return np.asarray(np.maximum(offset + scale * output.double().numpy(), lower_bound), np.float64)
+        return restore_values(history, output.double().numpy())
 
     def find_changes(self) -> dict[str, Change]:
         return {change.path: change for loader in self._loaders for change in loader.find_changes()}
@@ -267,8 +279,18 @@ def _needs_full_state(
     )
 
 
-def load_forecaster(snapshot: Path, job_path: Path | None = None) -> Forecaster:
+def load_forecaster(
+    snapshot: Path, job_path: Path | None = None, matmul_precision: MatmulPrecision = "float32"
+) -> Forecaster:
     """A `WindowModel` needs its job file. The built-in model's dimensions follow from the tensors' shapes."""
+    activate_profile(get_core_count())
+    forecaster = _load_float_forecaster(snapshot, job_path)
+    if matmul_precision == "int8":
+        forecaster.quantize_layers()
+    return forecaster
+
+
+def _load_float_forecaster(snapshot: Path, job_path: Path | None) -> Forecaster:
     try:
         with safetensors.safe_open(snapshot, framework="pt") as file:
             names = [name for name in list(file.keys()) if not name.startswith("livestage/")]
@@ -318,7 +340,6 @@ def load_forecaster(snapshot: Path, job_path: Path | None = None) -> Forecaster:
 def _load_window_model(
     job: JobConfig, weights: dict[str, torch.Tensor], reader: SnapshotReader, loads_attributes: bool = True
 ) -> Forecaster:
-    activate_profile(get_core_count())
     model = construct_model(job)
     if not isinstance(model, WindowModel):
         raise InvalidInputError(f"model is {job.model!r}, expected a subclass of WindowModel")

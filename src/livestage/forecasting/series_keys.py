@@ -1,7 +1,8 @@
 """Assigns the cells of rows to series. A series is one value column of one id."""
 
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
@@ -65,19 +66,19 @@ class SeriesIndex:
     def find_series(self, key: SeriesKey) -> int | None:
         return self._indices.get(key.encode())
 
-    def add_keys(self, encoded_keys: Iterable[str]) -> IndexArray:
+    def add_keys(self, encoded_keys: Sequence[str]) -> IndexArray:
         """Return the series index of each key."""
-        indices = []
-        for key in encoded_keys:
-            indices.append(self._indices.setdefault(key, len(self.encoded_keys)))
-            if indices[-1] == len(self.encoded_keys):
-                self.encoded_keys.append(key)
+        indices = np.fromiter(map(self._indices.get, encoded_keys, repeat(-1)), np.int64, len(encoded_keys))
+        for position in np.flatnonzero(indices < 0).tolist():
+            indices[position] = self._indices.setdefault(encoded_keys[position], len(self.encoded_keys))
+            if indices[position] == len(self.encoded_keys):
+                self.encoded_keys.append(encoded_keys[position])
         if len(self.encoded_keys) > MAX_SERIES_COUNT:
             name = self.get_key(MAX_SERIES_COUNT).get_name()
             raise InvalidInputError(
                 f"series {name} exceeds the limit of {MAX_SERIES_COUNT} series; see --id-column"
             )
-        return np.array(indices, np.int64)
+        return indices
 
     def convert_rows(self, rows: Rows, schema: Schema) -> tuple[Observations, IndexArray]:
         """Return an observation for each value in the order of the rows, and the index of its row."""

@@ -13,6 +13,9 @@ from numpy.typing import NDArray
 from livestage.forecasting.series import FloatArray, IndexArray
 
 MIN_SPARE_CAPACITY = 4
+SPARE_CAPACITY_DIVISOR = 8
+"""A segment that moves, and an array that is replaced, get this fraction of their size as spare capacity."""
+MAX_MOVED_COUNT = 1 << 18
 
 PointArray = NDArray[np.complex128]
 """Time + 1j * value. NumPy orders complex numbers by their real part, and then by their imaginary part."""
@@ -58,6 +61,16 @@ class SeriesStore:
         points = self._points[segment]
         return points.real.copy(), points.imag.copy(), self._file_labels[segment].copy()
 
+    def get_last_times(self, series_indices: IndexArray) -> FloatArray:
+        """None of the series is empty."""
+        return self._points[self._starts[series_indices] + self.counts[series_indices] - 1].real
+
+    def discard_before(self, series_index: int, time: float) -> None:
+        count = self.get_observations(series_index)[0].searchsorted(time)
+        self._starts[series_index] += count
+        self.counts[series_index] -= count
+        self._capacities[series_index] -= count
+
     def export_observations(self, series_indices: IndexArray) -> Observations:
         counts = self.counts[series_indices]
         indices = _expand_ranges(self._starts[series_indices], counts)
@@ -70,8 +83,7 @@ class SeriesStore:
 
     def add_observations(self, observations: Observations) -> Mask:
         """Mark the observations that were new and are retained. Of equal ones, that is the first."""
-        points = observations.points
-        order = np.lexsort((points.imag, points.real, observations.series_indices))
+        order = _sort_observations(observations)
         items = observations.select(order)
         offsets, is_repeat = self._find_offsets(items)
         is_repeat[1:] |= (np.diff(items.series_indices) == 0) & (items.points[1:] == items.points[:-1])
@@ -125,17 +137,33 @@ class SeriesStore:
         if not is_full.any():
             return
         series, counts = series[is_full], counts[is_full]
-        self._capacities[series] = counts + counts // 4 + MIN_SPARE_CAPACITY
+        self._capacities[series] = counts + counts // SPARE_CAPACITY_DIVISOR + MIN_SPARE_CAPACITY
         points, file_labels = self._points, self._file_labels
         if self._allocated_count + self._capacities[series].sum() > len(points):
-            series, self._allocated_count = np.arange(len(self.counts)), 0
-            size = 3 * int(self._capacities.sum()) // 2
+            series, self._allocated_count = np.argsort(self._starts, kind="stable"), 0
+            size = (capacity := int(self._capacities.sum())) + capacity // SPARE_CAPACITY_DIVISOR
             self._points, self._file_labels = np.zeros(size, np.complex128), np.zeros(size, np.uint32)
         ends = self._allocated_count + np.cumsum(self._capacities[series])
-        old = _expand_ranges(self._starts[series], self.counts[series])
+        old_starts, counts = self._starts[series], self.counts[series]
         self._starts[series], self._allocated_count = ends - self._capacities[series], int(ends[-1])
-        new = _expand_ranges(self._starts[series], self.counts[series])
-        self._points[new], self._file_labels[new] = points[old], file_labels[old]
+        bounds = np.flatnonzero(np.diff(np.cumsum(counts) // MAX_MOVED_COUNT)) + 1
+        for part in reversed(np.split(np.arange(len(series)), bounds)):
+            old, new = (
+                _expand_ranges(item, counts[part]) for item in (old_starts[part], self._starts[series[part]])
+            )
+            self._points[new], self._file_labels[new] = points[old], file_labels[old]
+            if points is not self._points and len(old):  # Both arrays are never whole at once.
+                for array in (points, file_labels):
+                    array.resize(old[0], refcheck=False)
+
+
+def _sort_observations(observations: Observations) -> IndexArray:
+    """Return their stable order by series and point. Each series' points usually arrive in order."""
+    series_indices, points, _ = observations
+    order = np.argsort(series_indices, kind="stable")
+    if ((np.diff(series_indices[order]) == 0) & (np.diff(points.real[order]) <= 0)).any():
+        return np.lexsort((points.imag, points.real, series_indices))
+    return order
 
 
 def create_points(times: FloatArray, values: FloatArray) -> PointArray:

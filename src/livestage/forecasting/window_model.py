@@ -1,7 +1,7 @@
 """The base class of a user's model that trains on the built-in forecaster's windows."""
 
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -9,7 +9,7 @@ import torch
 
 from livestage.compute.inference import compute_forecast_metrics
 from livestage.compute.model import Batch, Metrics, PipelineModel, Tensors
-from livestage.forecasting.windows import WindowOptions, build_window_batch
+from livestage.forecasting.windows import WindowOptions, build_window_batch, check_forecast_shape
 from livestage.protocol.errors import InvalidInputError
 
 
@@ -51,12 +51,5 @@ class WindowModel(PipelineModel):
 
 
 def check_forecast(forecast: object, row_count: int, horizon: int) -> torch.Tensor:
-    """Refuse another shape, which could broadcast against the targets."""
-    if isinstance(forecast, torch.Tensor) and forecast.shape == (row_count, horizon):
-        return forecast
-    actual = (
-        f"shape {list(forecast.shape)}" if isinstance(forecast, torch.Tensor) else type(forecast).__name__
-    )
-    raise InvalidInputError(
-        f"get_forecast returned {actual}, expected a tensor of shape [rows, horizon] = {[row_count, horizon]}"
-    )
+    check_forecast_shape(forecast, torch.Tensor, row_count, horizon)
+    return cast(torch.Tensor, forecast)

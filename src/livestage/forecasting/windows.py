@@ -52,6 +52,24 @@ def build_history_batch(history: FloatArray, options: AnyWindowOptions) -> dict[
     return batch
 
 
+def restore_values(history: FloatArray, normalized: NDArray[Any]) -> FloatArray:
+    """Return the forecast on the scale of `history`. It is negative only if its row has a negative value."""
+    offset, scale = compute_normalization(history)
+    lower_bound = np.where(history.min(axis=1, keepdims=True) < 0, -np.inf, 0.0)
+    return np.asarray(np.maximum(offset + scale * normalized.astype(np.float64), lower_bound), np.float64)
+
+
+def check_forecast_shape(forecast: Any, array_type: type[Any], row_count: int, horizon: int) -> None:
+    """Refuse another shape, which could broadcast against the targets."""
+    is_array = isinstance(forecast, array_type)
+    if not is_array or forecast.shape != (row_count, horizon):
+        actual = f"shape {list(forecast.shape)}" if is_array else type(forecast).__name__
+        raise InvalidInputError(
+            f"get_forecast returned {actual}, expected a tensor of shape [rows, horizon] = "
+            f"{[row_count, horizon]}"
+        )
+
+
 def build_window_batch(
     windows: FloatArray, is_observed: NDArray[np.bool_], options: AnyWindowOptions
 ) -> dict[str, NDArray[Any]]:

@@ -1,0 +1,83 @@
+"""Forecasts on the running fleet. Each refresh uses one committed step."""
+
+import time
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from livestage.client import Client
+from livestage.feed.model_updates import check_model_code
+from livestage.feed.notices import Notices
+from livestage.forecasting.batcher import WindowBatcher, create_batcher
+from livestage.forecasting.forecast import SeriesForecast, SeriesGroup, create_forecasts, iterate_groups
+from livestage.forecasting.series import Series
+from livestage.forecasting.windows import (
+    AnyWindowOptions,
+    build_history_batch,
+    check_forecast_shape,
+    restore_values,
+)
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.inference import ResultKind
+from livestage.protocol.job import JobManifest
+
+
+class Refresh(NamedTuple):
+    step: int
+    issue_time: int
+    """The Unix time at which the forecasts were complete."""
+    forecasts: list[SeriesForecast]
+
+
+class FleetForecaster:
+    """It follows updates of the model's options, and raises `ModelCodeError` after one of its code."""
+
+    def __init__(self, client: Client, **predict_options: Any) -> None:
+        self._client = client
+        self._predict_options = predict_options
+        self._manifest = client.get_current_manifest()
+        check_model_code(self._manifest)
+        self.options = _load_window_options(self._manifest)
+
+    def forecast_series(self, read_series: Callable[[AnyWindowOptions], Iterable[Series]]) -> Refresh:
+        """`read_series` is called again if an update changes the options."""
+        groups: list[SeriesGroup] = []
+
+        def build_batches(manifest: JobManifest) -> Iterator[dict[str, NDArray[Any]]]:
+            if self._follow_update(manifest) or not groups:
+                groups[:] = iterate_groups(read_series(self.options), self.options)
+            # A model with `squeeze()` needs a second row.
+            histories = (np.repeat(item.history, 1 + (len(item.names) == 1), axis=0) for item in groups)
+            return (build_history_batch(history, self.options) for history in histories)
+
+        outputs, step = self._client.predict(
+            build_batches, result_kind=ResultKind.FORECAST, **self._predict_options
+        )
+        forecasts: list[SeriesForecast] = []
+        for group, output in zip(groups, outputs, strict=True):
+            check_forecast_shape(output, np.ndarray, max(2, len(group.names)), self.options.horizon)
+            predictions = restore_values(group.history, output[: len(group.names)])
+            forecasts += create_forecasts(group, predictions, self.options)
+        return Refresh(step, int(time.time()), forecasts)
+
+    def _follow_update(self, manifest: JobManifest) -> bool:
+        """Return whether the options have changed."""
+        earlier, job = self._manifest, manifest.config
+        if manifest.revision != earlier.revision:
+            check_model_code(manifest, earlier)
+        is_changed = (job.model, job.options) != (earlier.config.model, earlier.config.options)
+        if is_changed:
+            self.options = _load_window_options(manifest)
+        self._manifest = manifest
+        return is_changed
+
+
+def _load_window_options(manifest: JobManifest) -> AnyWindowOptions:
+    if isinstance(batcher := create_batcher(manifest.config, None, 0, Notices()), WindowBatcher):
+        return batcher.get_model_options()
+    raise InvalidInputError(
+        f"the job's model is {manifest.config.model!r}, expected the built-in forecaster or a WindowModel; "
+        "Client.predict returns the outputs of any model"
+    )

@@ -1,0 +1,94 @@
+"""The recent values of a growing source's series, which a thread reads into memory, and their staleness."""
+
+import math
+import threading
+import time
+from collections.abc import Iterator
+
+from livestage.feed.notices import Notices
+from livestage.feed.source import Position, Source
+from livestage.forecasting.batcher import MAX_RETAINED_OBSERVATIONS
+from livestage.forecasting.collector import SeriesCollector
+from livestage.forecasting.forecast import SeriesForecast
+from livestage.forecasting.series import Series
+from livestage.forecasting.windows import AnyWindowOptions
+from livestage.protocol.errors import InvalidInputError, LivestageError
+
+RETAINED_CONTEXT_COUNT = 2
+"""A series retains the slots of this many contexts, since the estimate of its interval can still change."""
+STALE_INTERVAL_COUNT = 3
+"""A row arrives up to one interval after its time, and the next one an interval later."""
+STALE_REFRESH_COUNT = 2
+"""A forecast is served until the next refresh has ended."""
+
+
+class LiveSeries:
+    def __init__(self, source: Source, notices: Notices, options: AnyWindowOptions) -> None:
+        self._source = source
+        self._slot_count = RETAINED_CONTEXT_COUNT * options.context_length
+        self._collector = SeriesCollector(source, notices, max(MAX_RETAINED_OBSERVATIONS, self._slot_count))
+        self._lock = threading.Lock()
+        self._caught_up = threading.Event()
+        self._error: Exception | None = None
+        threading.Thread(target=self._read_source, name="source", daemon=True).start()
+
+    def iterate_series(self, options: AnyWindowOptions) -> Iterator[Series]:
+        """The first call waits for the source's existing rows. Reading pauses during the iteration."""
+        self._caught_up.wait()
+        if self._error is not None:
+            raise InvalidInputError(str(self._error)) from self._error
+        if options.context_length > self._slot_count:
+            raise InvalidInputError(
+                f"an update has raised context_length to {options.context_length}, but the series retain "
+                f"{self._slot_count} values; start this command again"
+            )
+        with self._lock:
+            if not self._collector.has_trainable_series():
+                raise LivestageError(f"{self._source.name} has no series that is long enough yet")
+            yield from self._collector.iterate_series(self._slot_count)
+
+    def _read_source(self) -> None:
+        positions: dict[str, Position] = {}
+        try:
+            self._source.prepare_schema()
+            for chunk in self._source.read_chunks(positions):
+                if chunk is None:
+                    self._caught_up.set()
+                    continue
+                positions[chunk.partition] = chunk.get_position()
+                with self._lock:
+                    self._collector.add_rows(chunk.rows)
+        except Exception as error:
+            self._error = error
+        finally:
+            self._caught_up.set()
+
+
+class StalenessTracker:
+    """A series' age counts from its last value's time, or from that value's first refresh if that is earlier.
+
+    Without dates, the age of the values in the first refresh is unknown, so they are stale.
+    """
+
+    def __init__(self, every_s: float, stale_after_s: float | None) -> None:
+        self._every_s = every_s
+        self._stale_after_s = stale_after_s
+        self._arrivals: dict[str, tuple[float, float]] = {}
+        """By name, the `last_time` of the series' axis, and the Unix time from which its age counts."""
+
+    def compute_stale_times(self, forecasts: list[SeriesForecast]) -> list[float]:
+        """Return the Unix time from which each forecast of one refresh is stale."""
+        now, earlier, stale_times = time.time(), self._arrivals, []
+        self._arrivals = {}
+        for name, axis, *_ in forecasts:
+            if axis.scale is None:
+                last_time, start_time, interval_s = axis.last_time, now if earlier else -math.inf, 0.0
+            else:
+                last_time = axis.scale.get_unix_time(axis.last_time)
+                start_time, interval_s = min(now, last_time), axis.interval * axis.scale.unit_s
+            if name in earlier and earlier[name][0] == last_time:
+                start_time = earlier[name][1]
+            self._arrivals[name] = last_time, start_time
+            default_s = STALE_INTERVAL_COUNT * interval_s + STALE_REFRESH_COUNT * self._every_s
+            stale_times.append(start_time + (self._stale_after_s or default_s))
+        return stale_times
