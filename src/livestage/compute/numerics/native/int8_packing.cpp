@@ -80,8 +80,13 @@ void interleave_columns(const uint8_t* source, int64_t stride, int64_t depth_ind
   }
 }
 
-void pack_row_panel(const float* values, const float* factors, int64_t block, int64_t panel,
-                    const PackedMatrix& target) {
+__attribute__((target("avx2"))) void multiply_elements(const float* values, const float* factors,
+                                                       int64_t count, float* __restrict products) {
+  for (int64_t k = 0; k < count; ++k) products[k] = values[k] * factors[k];
+}
+
+void pack_row_panel(const float* values, const float* factors, const ValueWriter& write_values, int64_t block,
+                    int64_t panel, const PackedMatrix& target) {
   const Int8Kernels& kernels = get_selected_form().int8;
   const int64_t depth = target.get_depth(block), padded_depth = target.get_padded_depth(block);
   alignas(CACHE_LINE_BYTES) uint8_t integers[PANEL_ROWS][BLOCK_DEPTH];
@@ -89,8 +94,9 @@ void pack_row_panel(const float* values, const float* factors, int64_t block, in
   for (int64_t i = 0, row = panel * PANEL_ROWS; i < PANEL_ROWS; ++i, ++row) {
     const int64_t count = row < target.row_count ? depth : 0;
     const float* source = count > 0 ? values + row * target.depth + block * BLOCK_DEPTH : nullptr;
+    if (count > 0 && write_values) write_values(source - values, count);
     if (factors != nullptr) {
-      for (int64_t k = 0; k < count; ++k) products[k] = source[k] * factors[block * BLOCK_DEPTH + k];
+      multiply_elements(source, factors + block * BLOCK_DEPTH, count, products);
       source = products;
     }
     const Scaling scaling = compute_scaling(kernels.find_max_magnitude(source, count));
@@ -136,22 +142,18 @@ void pack_column_strip(const float* const* rows, int offset, int64_t block, int6
   _mm_sfence();
 }
 
-}  // namespace
-
-void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& target) {
-  const Int8Kernels& kernels = get_selected_form().int8;
+// `write_row(i, integers)` stores the panel's row `i`, and returns its scale.
+template <typename RowWriter>
+void pack_panel(const RowWriter& write_row, int64_t panel, const PackedWeight& target) {
   const PackedMatrix &matrix = target.matrix, &transposed = target.transposed;
   // An odd number of cache lines keeps the rows in different cache sets.
   const int64_t stride = round_up(matrix.depth, CACHE_LINE_BYTES) | CACHE_LINE_BYTES;
   uint8_t* integers = row_buffer.reserve<uint8_t>(PANEL_ROWS * stride);
   for (int64_t i = 0, row = panel * PANEL_ROWS; i < PANEL_ROWS; ++i, ++row) {
     const int64_t count = row < matrix.row_count ? matrix.depth : 0;
-    const float* source = values + i * count;
-    const Scaling scaling = compute_scaling(kernels.find_max_magnitude(source, count));
-    kernels.round_row(source, count, scaling.factor, UNSIGNED_OFFSET, integers + i * stride);
+    const float scale = count > 0 ? write_row(i, integers + i * stride) : 0;
     std::fill_n(integers + i * stride + count, matrix.padded_depth - count, UNSIGNED_OFFSET);
-    for (int64_t block = 0; block < matrix.block_count; ++block)
-      matrix.get_scales(block)[row] = scaling.scale;
+    for (int64_t block = 0; block < matrix.block_count; ++block) matrix.get_scales(block)[row] = scale;
   }
   for (int64_t block = 0; block < matrix.block_count; ++block) {
     interleave_rows<true>(integers + block * BLOCK_DEPTH, stride, matrix.get_padded_depth(block),
@@ -162,11 +164,47 @@ void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& t
   _mm_sfence();
 }
 
-void pack_rows(const float* values, const float* factors, const PackedMatrix& target) {
-  const int64_t min_count = divide_up(MIN_ELEMENTS_PER_TASK, PANEL_ROWS * target.get_depth(0));
-  run_ranges(target.panel_count * target.block_count, min_count, [&](int64_t start, int64_t stop) {
+float quantize_weight_row(const float* values, int64_t depth, uint8_t* integers) {
+  const Int8Kernels& kernels = get_selected_form().int8;
+  const Scaling scaling = compute_scaling(kernels.find_max_magnitude(values, depth));
+  kernels.round_row(values, depth, scaling.factor, UNSIGNED_OFFSET, integers);
+  return scaling.scale;
+}
+
+}  // namespace
+
+void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& target) {
+  const int64_t depth = target.matrix.depth;
+  pack_panel([&](int64_t i, uint8_t* row) { return quantize_weight_row(values + i * depth, depth, row); },
+             panel, target);
+}
+
+void quantize_weight_rows(const float* values, int64_t row_count, int64_t depth, uint8_t* integers,
+                          float* scales) {
+  for (int64_t i = 0; i < row_count; ++i) {
+    scales[i] = quantize_weight_row(values + i * depth, depth, integers + i * depth);
+    // The low bits of a NaN's product depend on the instruction set.
+    if (std::isnan(scales[i])) std::fill_n(integers + i * depth, depth, UNSIGNED_OFFSET);
+  }
+}
+
+void pack_quantized_panel(const uint8_t* integers, const float* scales, int64_t panel,
+                          const PackedWeight& target) {
+  const int64_t depth = target.matrix.depth;
+  const auto copy_row = [&](int64_t i, uint8_t* row) {
+    std::copy_n(integers + i * depth, depth, row);
+    return scales[i];
+  };
+  pack_panel(copy_row, panel, target);
+}
+
+TaskList plan_row_packing(const float* values, const float* factors, const PackedMatrix& target,
+                          ValueWriter write_values) {
+  const int64_t size = divide_up(MIN_ELEMENTS_PER_TASK, PANEL_ROWS * target.get_depth(0));
+  return divide_range(target.panel_count * target.block_count, size, [=](int64_t start, int64_t stop) {
     for (int64_t index = start; index < stop; ++index) {
-      pack_row_panel(values, factors, index % target.block_count, index / target.block_count, target);
+      pack_row_panel(values, factors, write_values, index % target.block_count, index / target.block_count,
+                     target);
     }
   });
 }
