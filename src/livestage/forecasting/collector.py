@@ -25,6 +25,7 @@ class SeriesCollector:
         """With `max_observation_count`, the source is a stream, whose series retain that many."""
         self._source = source
         self._dataset = SeriesDataset(source.schema, notices, max_observation_count)
+        self._dataset.omits_undecided_rows = False
         self._monitor = IdMonitor(is_stream=max_observation_count is not None)
         self._pending: list[Observations] = []
         self._pending_count = 0

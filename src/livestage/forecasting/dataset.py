@@ -40,6 +40,8 @@ from livestage.protocol.errors import InvalidInputError
 
 MAX_CACHED_SERIES = 1024
 MAX_PART_OBSERVATIONS = 1 << 20
+MAX_EXCESS_RATIO = 1.25
+"""A series discards old slots once it has this multiple of those that it retains."""
 MIN_UNIX_TIME = 1e8
 """In a source that has both dates and indices, a smaller time is an index."""
 
@@ -68,6 +70,8 @@ class SeriesDataset:
         self.store = SeriesStore(max_observation_count)
         self._gaps = SeriesStore(max_observation_count)
         self._is_stream = max_observation_count is not None
+        self.omits_undecided_rows = self._is_stream
+        """Whether recent rows that share a slot wait for later ones. Training on them cannot be undone."""
         self.roles = MetricRoles(self.index, self._get_sample, notices, self._is_stream)
         self.trainable_indices: list[int] = []
         """The series that have `MIN_OBSERVATION_COUNT` observations, in the order of their keys."""
@@ -147,8 +151,8 @@ class SeriesDataset:
                 series = self._add_trailing_slots(series_index, series, end_time)
             if series.axis.trailing_slot_count:
                 gap_names.append(series.name)
-            if retained_slot_count is not None:
-                self._discard_old_observations(series_index, retained_slot_count / series.slot_count)
+            if retained_slot_count is not None and series.slot_count > MAX_EXCESS_RATIO * retained_slot_count:
+                self._discard_old_observations(series_index, retained_slot_count)
             yield series
         self._notices.report_names("series that have no usable value", empty_names)
         self._notices.report_names("series whose last rows have no value", gap_names)
@@ -230,7 +234,7 @@ class SeriesDataset:
             return Series(name, np.zeros(0, np.int64), np.zeros(0), None)
         if role in COUNTER_ROLES and self._time_table.scale is not None:
             grid, values = self._create_checked_grid(series_index, is_counter=True)
-        if self._is_stream and self._has_slot_check(series_index):
+        if self.omits_undecided_rows and self._has_slot_check(series_index):
             if (is_undecided := collisions.mark_undecided(grid, values)).any():
                 message = "rows that share a slot are not used until later rows show that they are one series"
                 self._notices.report_once(f"series {name}: {message}", message)
@@ -273,13 +277,21 @@ class SeriesDataset:
         slot_count = count_trailing_slots(series.axis, times, gap_times, has_dates)
         return replace(series, axis=series.axis._replace(trailing_slot_count=slot_count))
 
-    def _discard_old_observations(self, series_index: int, retained_share: float) -> None:
-        """Retain that share of the series' period, and enough observations to check its role."""
-        times = self._get_sample(series_index).times
-        first_count = int(times.searchsorted(times[-1] - retained_share * (times[-1] - times[0])))
-        if (count := min(first_count - 2, len(times) - MAX_UNDECIDED_OBSERVATIONS)) > 0:
+    def _discard_old_observations(self, series_index: int, slot_count: int) -> None:
+        """Retain `slot_count` slots, and enough observations to check the series' role.
+
+        Slots with several rows are counted from the first row, so the new first row must have its phase.
+        """
+        (times, offsets, interval, _), _ = self._create_checked_grid(series_index, is_counter=False)
+        limit = min(offsets[-1] - slot_count, offsets[-min(len(times), MAX_UNDECIDED_OBSERVATIONS)])
+        if len(earlier := offsets[offsets < limit]):
+            candidates = np.flatnonzero(offsets == earlier[-1])
+            phases = (times[candidates] - times[0]) / interval
+            first_time = self._get_sample(series_index).times[
+                candidates[np.abs(phases - np.rint(phases)).argmin()]
+            ]
             for store in (self.store, self._gaps):
-                store.discard_before(series_index, times[count])
+                store.discard_before(series_index, first_time)
             self._cache.pop(series_index, None)
 
 
