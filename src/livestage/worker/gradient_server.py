@@ -21,7 +21,7 @@ from livestage.protocol.messages import (
     View,
 )
 from livestage.worker.context import StageContext
-from livestage.worker.step_outputs import StepOutputs
+from livestage.worker.step_outputs import STEP_SLOT_COUNT, StepOutputs
 
 
 @dataclass
@@ -37,7 +37,7 @@ class GradientServer:
     def __init__(self, context: StageContext) -> None:
         self._context = context
         self._requesters: dict[tuple[str, int], _Requester] = {}
-        """By name and `step % 2`. A request can precede the view that lists its sender."""
+        """By name and `step % STEP_SLOT_COUNT`. A request can precede the view that lists its sender."""
         self._members: list[str] = []
 
     def handle_view(self, view: View) -> None:
@@ -55,7 +55,7 @@ class GradientServer:
         if message.stage != self._context.stage:
             return
         if isinstance(message, GradientRequest):
-            key = (sender, message.step % 2)
+            key = (sender, message.step % STEP_SLOT_COUNT)
             old, sent_parts = self._requesters.get(key), set()
             if old and (old.request.step, old.request.generation) == (message.step, message.generation):
                 sent_parts = set() if message.is_restart else old.sent_parts
