@@ -15,6 +15,8 @@ from typing import Annotated, Any
 import typer
 
 from livestage.protocol.messages import GradientPayload, Role
+from livestage.protocol.records import CommitRecord
+from livestage.protocol.schedule import get_shard_microbatches
 from tests.simulation import server_speeds
 from tests.simulation.node import Node
 from tests.simulation.reference_fleet import ReferenceFleet, create_reference_simulation
@@ -89,11 +91,26 @@ def stop_when_released(simulation: Simulation, node: Node) -> None:
         simulation.scheduler.call_later(1.0, stop_when_released, simulation, node)
 
 
+def measure_slowest_stage(simulation: Simulation, record: CommitRecord) -> float:
+    """Return the longest time of a leading holder for its shards. A median server's quarter batch is 1."""
+    cluster, spec, times = simulation.cluster, record.spec, [0.0]
+    for stage in range(simulation.settings.shape.stage_count):
+        assignment = cluster.get_leader().process.machine.node.leader.assignments.get_next_assignment(stage)
+        for name in itertools.chain(*assignment.reducers):
+            count = sum(len(get_shard_microbatches(spec, shard)) for shard in assignment.list_shards(name))
+            times.append(cluster.get_node(name).compute_slowdown * 4 * count / spec.microbatch_count)
+    return max(times)
+
+
 def measure_case(case: Case, seed: int) -> dict[str, float]:
     with create_reference_simulation(seed, case.fleet, **case.settings) as simulation:
         cluster, scheduler, history = simulation.cluster, simulation.scheduler, simulation.history
         commit_times_s: list[float] = []
         history.commit_listeners.append(lambda _: commit_times_s.append(scheduler.now))
+        stage_times: list[float] = []
+        history.commit_listeners.append(
+            lambda record: stage_times.append(measure_slowest_stage(simulation, record))
+        )
         counts: Counter[str] = Counter()
         cluster.network.observers[GradientPayload] = lambda _, __, message: counts.update(
             gradient_bytes=len(message.payload)
@@ -124,6 +141,7 @@ def measure_case(case: Case, seed: int) -> dict[str, float]:
             "mean s": statistics.fmean(periods_s),
             "median s": statistics.median(periods_s),
             "second half s": settled_s,
+            "slowest stage, medians": statistics.fmean(stage_times[first_step:]),
             "longest s": max(periods_s),
             "latency s": statistics.median(simulation.service_times_s[first_step:]),
             "gradient MB/holder/step": gradient_mb / holder_step_count,

@@ -17,6 +17,7 @@ from livestage.worker.speed_meter import SpeedMeter
 from tests.simulation.mutation import Substitution, mutate
 from tests.simulation.node import Node
 from tests.simulation.reference_fleet import ReferenceFleet, create_reference_simulation
+from tests.simulation.scenarios import stop_feed
 from tests.simulation.scheduler import Violation
 from tests.simulation.simulation import Simulation
 
@@ -83,6 +84,22 @@ def test_holder_that_is_fast_again_gets_a_shard_back() -> None:
         node.compute_slowdown = 1.0
         run_steps(simulation, 6)
         assert run_steps(simulation, 2) < 1.05 * usual_s
+
+
+def test_status_has_the_rate_and_names_only_a_holder_that_commits_wait_for() -> None:
+    with start_fleet(5, period_s=2.0) as simulation:
+        slowest, slower = get_sources(simulation)[0], simulation.cluster.get_holders(0)[0]
+        slow_down(slowest, "cpu")
+        for node in simulation.cluster.get_holders(0):
+            node.compute_slowdown = 1.1 if node is slower else 1.0
+        run_steps(simulation, 20)
+        status = simulation.cluster.get_status()
+        assert status.rows_per_s == pytest.approx(80 / 2.0, rel=0.02)
+        assert 0.35 < status.busy_share < 0.5
+        assert status.slowest_stage.stage == 0
+        stop_feed(simulation)
+        simulation.scheduler.run_for(20)
+        assert simulation.cluster.get_status().rows_per_s < 5
 
 
 def test_holders_of_larger_shards_do_not_count_as_slow() -> None:

@@ -124,6 +124,10 @@ def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
     yield "Holders", f"{holder_counts} (by stage; {target})"
     if status.data_parallel_size > 1:
         yield "Shards", _describe_shards(status)
+    yield (
+        "Rate",
+        f"{status.rows_per_s:,.1f} rows a second; workers compute {status.busy_share:.0%} of the time",
+    )
     yield "Compute", f"{status.useful_compute_share:.0%} useful; the rest is redundant or idle"
     if (slowest := status.slowest_stage) is not None:
         yield (

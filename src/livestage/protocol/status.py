@@ -266,6 +266,10 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     drains_at_risk: tuple[DrainStatus, ...]
     incidents: tuple[Incident, ...]
     """The latest that the leader's process has seen."""
+    rows_per_s: float = 0.0
+    """The batch rows that recent steps have trained on."""
+    busy_share: float = 0.0
+    """The share of the time in which the workers in service compute."""
     slowest_stage: Bottleneck | None = None
     slowest_link: Bottleneck | None = None
     revision: int = 0

@@ -235,8 +235,11 @@ class Subscription:
             self._probes.record_request(name, self._outbox.now)
 
     def _should_probe(self) -> bool:
-        """Probes cause at most one switch for each other source in a step, since each duplicates payloads."""
-        has_other_source = self._retry_count < len(self._ranked_sources) - 1
+        """Probes cause at most one switch for each other source in a step, since each duplicates payloads.
+
+        In a race they cause none, since the second sender covers a broken link to the first.
+        """
+        has_other_source = self._retry_count < len(self._ranked_sources) - 1 and len(self._senders) == 1
         is_enabled = self._is_holder and self._outbox.now >= self._probe_start_time
         return is_enabled and self._position.is_awaited and has_other_source
 

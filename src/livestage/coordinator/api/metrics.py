@@ -110,6 +110,18 @@ def _collect_job_metrics(status: ClusterStatus) -> Iterator[Metric]:
     yield _create_gauge("backlog_steps", "Acknowledged batches not yet committed.", status.tail - status.head)
     yield _create_gauge("loss", "Loss of the last committed step.", status.loss)
     yield _create_gauge("step_time_seconds", "Recent time per step.", status.step_time_s)
+    yield _create_gauge("rows_per_second", "Batch rows that recent steps trained on.", status.rows_per_s)
+    yield _create_gauge("busy_ratio", "The share of the time in which workers compute.", status.busy_share)
+    for name, description, item in (
+        (
+            "slowest_holder_seconds",
+            "Compute time in a step of the slowest leading holder.",
+            status.slowest_stage,
+        ),
+        ("slowest_link_seconds", "A tensor's time on the slowest link.", status.slowest_link),
+    ):
+        values = {} if item is None else {" ".join(item.workers): item.duration_s}
+        yield _create_labelled_gauge(name, description, "workers", values)
     yield _create_gauge("throttle_seconds", "Delay per step that lets a learner catch up.", status.throttle_s)
     yield _create_gauge("learning_rate_scale", "The operator's factor.", status.learning_rate_scale)
     yield _create_gauge("term", "Increases with each election.", status.term)

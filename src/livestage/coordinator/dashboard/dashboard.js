@@ -4,7 +4,7 @@ import { renderCharts } from "./charts.js";
 import { createElement, createMessage, getElement, setContent } from "./dom.js";
 import { renderEvents } from "./events.js";
 import { renderMigrations, renderStages } from "./fleet.js";
-import { formatCount, formatDateTime, formatDuration, formatInteger, formatSeconds } from "./format.js";
+import { formatCount, formatDateTime, formatDuration, formatInteger, formatNumber, formatSeconds } from "./format.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 6000;
@@ -62,6 +62,10 @@ function renderFigures() {
   setContent("head", formatInteger(status.head));
   setContent("step-time", status.step_time_s === null ? "–" : formatSeconds(status.step_time_s));
   setContent("throttle", status.throttle_s ? `delayed ${formatSeconds(status.throttle_s)} for a drain` : "recent median");
+  setContent("rate", `${formatNumber(status.rows_per_s)} rows/s, workers ${Math.round(100 * status.busy_share)}% busy`);
+  const [holder, link] = [status.slowest_stage, status.slowest_link];
+  const isLinkSlower = link && link.duration_s > (holder?.duration_s ?? 0) / status.stages.length;
+  setContent("bottleneck", [holder && `slowest: ${holder.workers[0]}`, isLinkSlower && `link ${link.workers.join(" to ")}`].filter(Boolean).join(", "));
   setContent("backlog", formatCount(status.tail - status.head, "batch", "batches"));
   setContent("backlog-limit", `of at most ${formatInteger(status.backlog_limit)}`);
   setContent("live-workers", `${live.length} of ${status.workers.length}`);

@@ -37,7 +37,7 @@ class Speeds:
         }
 
     def get_lasting_slowdown(self, name: str) -> float | None:
-        """Return its median time of the last minutes, in times of its stage's second fastest holder."""
+        """Return its median time of the last minutes, in times of its stage's fastest holder."""
         return self._lasting_slowdowns.get(name)
 
     def handle_commit(self, spec: StepSpec, now: float) -> None:
@@ -57,7 +57,7 @@ class Speeds:
         }
         for stage in self._fleet.stages:
             times_s = self.estimate_step_times(stage.holders)
-            base_s = max(sorted(times_s.values())[:2], default=0.0)
+            base_s = min(times_s.values(), default=0.0)
             for name, time_s in times_s.items():
                 samples = self._slowdowns.setdefault(name, deque(maxlen=_MAX_LASTING_SAMPLE_COUNT))
                 samples.append((time_s + TIMEOUTS.tick_s) / (base_s + TIMEOUTS.tick_s))

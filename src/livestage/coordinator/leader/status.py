@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from msgspec.structs import asdict, replace
 
 from livestage.coordinator.health import find_feed_period, find_longest_recurring_interval
-from livestage.coordinator.leader.bottlenecks import find_slowest_link, find_slowest_stage
+from livestage.coordinator.leader import bottlenecks
 from livestage.coordinator.leader.committer import MAX_UNARCHIVED_STEPS
 from livestage.coordinator.leader.controls import get_learning_rate_scale
 from livestage.coordinator.leader.fleet import WorkerState, count_hosts
@@ -44,6 +44,8 @@ def collect_facts(
         for name in sorted(fleet.workers)
     )
     usable_count = sum(w.is_live and not w.is_draining and w.role is not Role.RELEASED for w in workers)
+    assignments = [leader.assignments.get_next_assignment(index) for index in range(len(stages))]
+    interval_s = leader.clock.compute_mean_period(context.get_time())
     return ClusterFacts(
         **asdict(common),
         job_name=context.job.name,
@@ -93,8 +95,10 @@ def collect_facts(
             for stage in fleet.stages
             for worker in stage.holders
         ),
-        slowest_stage=find_slowest_stage(fleet),
-        slowest_link=find_slowest_link(fleet, leader.clock.step_time_s or 0.0),
+        rows_per_s=bottlenecks.compute_row_rate(state.commits.values(), interval_s),
+        busy_share=bottlenecks.compute_busy_share(fleet, interval_s),
+        slowest_stage=bottlenecks.find_slowest_stage(fleet, assignments),
+        slowest_link=bottlenecks.find_slowest_link(fleet, assignments, leader.clock.step_time_s or 0.0),
         workers=workers,
         migrations=tuple(_end_offline_migration(leader, item) for item in leader.migrations.get_statuses()),
         drains_at_risk=_list_drains_at_risk(leader, workers),

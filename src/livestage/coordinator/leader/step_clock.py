@@ -47,6 +47,11 @@ class StepClock:
         """Return for how long the step after the head has been runnable, if it is."""
         return now - self._start_time if self.runnable_step > self._head else None
 
+    def compute_mean_period(self, now: float) -> float:
+        """Return the recent mean time between two commits, or the time since the last if that is longer."""
+        periods_s = [sample[-1] for sample in self._samples] or [math.inf]
+        return max(statistics.fmean(periods_s), now - self.last_commit_time) or math.inf
+
     def was_recently_idle(self, now: float) -> bool:
         """Return whether no step was runnable at some time in the last `TIMEOUTS.lag_s`."""
         return self.runnable_step == self._head or now - self._idle_end_time < TIMEOUTS.lag_s

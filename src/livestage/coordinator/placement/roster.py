@@ -15,7 +15,7 @@ from livestage.protocol.errors import InvariantError
 from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.quorum import QUORUM_SIZE, get_host
 
-MAX_FAST_SLOWDOWN = 1.7
+MAX_FAST_SLOWDOWN = 2.0
 """About where a second shard on a fast holder ends a step earlier."""
 
 
@@ -55,7 +55,7 @@ class Server:
     usual_busy_s: float = 0.0
     """A holder's time for one shard and the update, or 0 before it is known."""
     lasting_slowdown: float | None = None
-    """Its time over the last minutes, relative to its stage's fastest holders. Only with shards."""
+    """Its time over the last minutes, relative to its stage's fastest holder. Only with shards."""
     has_shard: bool = False
     """The holder has a shard in a step that views list."""
     is_departing: bool = False
