@@ -56,7 +56,16 @@ def create_sums(shard_count: int, slice_count: int) -> tuple[tuple[SumResult, ..
 
 def create_vote(view: View, spec: StepSpec, state_digest: bytes) -> Vote:
     result = StageResult(DIGEST, DIGEST, DIGEST, DIGEST, state_digest)
-    vote = Vote(view.incarnation, view.epoch, spec.step, view.generation, state_digest, result, Reduction())
+    vote = Vote(
+        view.incarnation,
+        view.epoch,
+        spec.step,
+        view.generation,
+        spec.compute_digest(),
+        state_digest,
+        result,
+        Reduction(),
+    )
     if (assignment := view.get_assignment(spec.step)) is None:
         return vote
     name, (sums, sums_digest) = view.recipient, create_sums(spec.shard_count, spec.slice_count)

@@ -25,7 +25,7 @@ from livestage.transport.identity import (
     get_server_hostname,
 )
 
-VOTE = Vote(1 << 60, 1, 1000, 0, bytes(16), StageResult(*[bytes(16)] * 5), Reduction(1.0, 2.0))
+VOTE = Vote(1 << 60, 1, 1000, 0, bytes(16), bytes(16), StageResult(*[bytes(16)] * 5), Reduction(1.0, 2.0))
 REPEAT_COUNT = 5
 SOCKET_BLOCK_BYTES = 62_500
 

@@ -21,7 +21,7 @@ from livestage.transport.environment import AsyncioEnvironment
 from livestage.transport.frames import FrameParser, Hello, decode_message, encode_frame
 from livestage.transport.identity import CertificateRole, create_server_context
 
-VOTE = Vote(1 << 60, 1, 1000, 0, bytes(16), StageResult(*[bytes(16)] * 5), Reduction(1.0, 2.0))
+VOTE = Vote(1 << 60, 1, 1000, 0, bytes(16), bytes(16), StageResult(*[bytes(16)] * 5), Reduction(1.0, 2.0))
 TENSOR_BYTES = 4 << 20
 TENSOR_COUNT = 200
 REPLY = CommitRequest(0, 0, 0)

@@ -30,7 +30,7 @@ def create_vote(shard: int, stage: int = 0) -> Vote:
         combine_digests([b"sum 0", b"sum 1"]), b"", b"%d" % (stage + 1), b"%d" % stage, b"state"
     )
     sum_result = SumResult(shard, pieces_digest, b"sum %d" % shard)
-    return Vote(1, 1, 1, 0, PARENT, result, Reduction(1.0, 2.0), (shard_result,), (sum_result,))
+    return Vote(1, 1, 1, 0, b"", PARENT, result, Reduction(1.0, 2.0), (shard_result,), (sum_result,))
 
 
 FIRST, SECOND = create_vote(0), create_vote(1)

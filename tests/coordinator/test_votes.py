@@ -14,8 +14,10 @@ from livestage.protocol.records import Reduction, StageResult
 
 PARENTS = [b"parent0", b"parent1"]
 TOTAL = Reduction(1.0, 2.0)
-FIRST = Vote(1, 1, 1, 0, PARENTS[0], StageResult(b"", b"activation", b"gradient", b"total", b"state0"), TOTAL)
-LAST = Vote(1, 1, 1, 0, PARENTS[1], StageResult(b"activation", b"", b"", b"gradient", b"state1"), TOTAL)
+FIRST = Vote(
+    1, 1, 1, 0, b"", PARENTS[0], StageResult(b"", b"activation", b"gradient", b"total", b"state0"), TOTAL
+)
+LAST = Vote(1, 1, 1, 0, b"", PARENTS[1], StageResult(b"activation", b"", b"", b"gradient", b"state1"), TOTAL)
 
 
 def change_result(vote: Vote, *fields: str) -> Vote:

@@ -95,7 +95,7 @@ def create_invalid_messages(head):
     for value in (-1, 0, 1, 2**62):
         for step in (value, head + 1, head + 2):
             invalid += [
-                messages.Vote(value, value, step, 0, b"", result, Reduction()),
+                messages.Vote(value, value, step, 0, b"", b"", result, Reduction()),
                 messages.CommitRequest(value, step, -step),
                 messages.CommitRequest(value, -step, step),
                 messages.ReadRequest(0, 0, messages.ObjectKind.BATCH, step, 0, 1),

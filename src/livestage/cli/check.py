@@ -109,7 +109,7 @@ def _print_report(profile: "JobProfile", estimate: FleetEstimate, disk_sizes: li
     from rich.filesize import decimal
 
     print(f"{profile.manifest.config.name}: the model runs, is deterministic and uses portable operators.\n")
-    shard_count = profile.manifest.config.data_parallel_size
+    shard_count = profile.manifest.config.max_shard_count
     shards = f" and {shard_count} shards. Activations and compute are one shard's." if shard_count > 1 else ""
     print(f"Example batch: {profile.row_count} rows in {profile.microbatch_count} microbatches{shards}")
     for name, schema in profile.manifest.batch_schema.items():
@@ -170,7 +170,7 @@ def _print_recommendations(advice: "Advice", min_server_count: int, server_count
 
 def _print_notes(profile: "JobProfile") -> None:
     config = profile.manifest.config
-    configured_count = max(config.microbatch_count, config.data_parallel_size)
+    configured_count = max(config.microbatch_count, config.max_shard_count)
     for index, stage in enumerate(profile.stages):
         if stage.attributes:
             print(f"\nThe state of stage {index} includes the attributes {', '.join(stage.attributes)}.")
@@ -195,7 +195,7 @@ def _print_notes(profile: "JobProfile") -> None:
             f"{profile.microbatch_effect} differs from the unsplit model's. Layers such as batch "
             "normalization see one microbatch at a time. Set microbatch_count = 1 to equal the unsplit model."
         )
-        if config.data_parallel_size > 1:
+        if config.is_sharded:
             print(
                 "That also needs data_parallel_size = 1. With shards, only shard 0's rows update the buffers."
             )

@@ -63,7 +63,7 @@ def estimate_step_s(workload: Workload, link: Link) -> float:
         len(workload.stages) * config.leading_holder_count / QUORUM_SIZE
     )
     stages = [stage.scale_durations(factor) for stage in workload.stages]
-    count = -(-config.microbatch_count // config.data_parallel_size)
+    count = -(-config.microbatch_count // config.max_shard_count)
     step_s = (len(stages) - 1) * link.round_trip_s
     for passes in (
         [(stage.forward_s / count, stage.activation_bytes / count) for stage in stages],
@@ -86,11 +86,11 @@ def estimate_step_s(workload: Workload, link: Link) -> float:
 
 def _compute_exchanged_bytes(config: JobConfig, stage: "StageCosts") -> float:
     """A holder sends and receives the pieces and the sums of all slices but its own."""
-    return 2 * stage.sum_bytes * (1 - 1 / config.data_parallel_size)
+    return 2 * stage.sum_bytes * (1 - 1 / config.max_shard_count)
 
 
 def _estimate_exchange_s(config: JobConfig, stage: "StageCosts", link: Link) -> float:
-    if config.data_parallel_size == 1:
+    if not config.is_sharded:
         return 0.0
     # During the update, the reducers send their sums to the holders that reduce nothing.
     spare_ratio = config.target_holder_count / config.leading_holder_count - 1
@@ -114,7 +114,7 @@ def _list_received_bytes(workload: Workload) -> list[float]:
 
 def _list_record_bytes(workload: Workload) -> list[float]:
     """The record of a sharded step has the sums."""
-    if workload.config.data_parallel_size > 1:
+    if workload.config.is_sharded:
         return [max(1, stage.sum_bytes) for stage in workload.stages]
     return [max(1, size) for size in _list_received_bytes(workload)]
 
@@ -135,7 +135,7 @@ def estimate_fleet(workload: Workload, link: Link, step_period_s: float) -> Flee
     from livestage.worker.checkpoint_schedule import MAX_REPLAY_STEPS, RECORD_BYTES_FACTOR, compute_interval_s
     from livestage.worker.record_store import MIN_RETAINED_BYTES
 
-    step_s, is_sharded = estimate_step_s(workload, link), workload.config.data_parallel_size > 1
+    step_s, is_sharded = estimate_step_s(workload, link), workload.config.is_sharded
     period_s = max(step_s, step_period_s)
     migrations_s, disk_bytes = [], []
     for stage, record_bytes in zip(workload.stages, _list_record_bytes(workload), strict=True):

@@ -96,7 +96,7 @@ class SettingsSearch:
     def predict_workload(
         self, config: JobConfig, microbatch_rows: int, shard_microbatch_count: int
     ) -> Workload:
-        config = replace(config, microbatch_count=shard_microbatch_count * config.data_parallel_size)
+        config = replace(config, microbatch_count=shard_microbatch_count * config.max_shard_count)
         row_count = microbatch_rows * config.microbatch_count
         stages = [self._predict_costs(config, stage, microbatch_rows) for stage in self._scaling.stages]
         return Workload(
@@ -105,7 +105,7 @@ class SettingsSearch:
 
     def _predict_costs(self, config: JobConfig, stage: StageScaling, microbatch_rows: int) -> StageCosts:
         count, samples = (
-            config.microbatch_count // config.data_parallel_size,
+            config.microbatch_count // config.max_shard_count,
             stage.samples[config.matmul_precision],
         )
         shard_rows, largest = count * microbatch_rows, samples[-1]
@@ -132,7 +132,7 @@ class SettingsSearch:
             * _interpolate([(item.row_count, item.backward_s) for item in samples], sampled_rows),
             update_s=stage.apply_s + weight_gradient_s,
         )
-        if config.data_parallel_size == 1:
+        if not config.is_sharded:
             return costs
         codec = self._scaling.codecs[config.gradient_bits]
         return replace(
@@ -164,7 +164,7 @@ class SettingsSearch:
 
     def _size_batch(self, config: JobConfig, count: int) -> Workload | None:
         """Choose the rows of a batch that has `count` microbatches in each shard."""
-        total_count = count * config.data_parallel_size
+        total_count = count * config.max_shard_count
         if not self._period_s:
             rows = -(-self._profile.row_count // total_count) if total_count <= self._profile.row_count else 0
         else:
@@ -181,7 +181,7 @@ class SettingsSearch:
 
     def find_best_batch(self, config: JobConfig) -> Workload | None:
         """Choose the rows and the microbatch count. Return `None` if no batch fits the period."""
-        counts = self._list_microbatch_counts(config.data_parallel_size)
+        counts = self._list_microbatch_counts(config.max_shard_count)
         workloads = filter(None, (self._size_batch(config, count) for count in counts))
         return max(workloads, key=self._compute_rows_per_s, default=None)
 

@@ -164,6 +164,8 @@ class Progress(Struct, frozen=True):
     """For the steps after the head. Only the last has the head's sample, since views listed the others."""
     last_skipped_steps: dict[int, int] = {}
     """By a committed rollback's step. Earlier releases stored none."""
+    shard_layouts: tuple[tuple[int, ...], ...] = ()
+    """With `data_parallel_size = "auto"`, the shard sizes of the steps after the head, or none at first."""
 
 
 def encode_value(value: object) -> bytes:

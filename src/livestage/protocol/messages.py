@@ -196,6 +196,8 @@ class Vote(Message, frozen=True):
     epoch: int
     step: int
     generation: int
+    spec_digest: bytes
+    """`StepSpec.compute_digest`, since equal results of different specs would not replay."""
     parent_digest: bytes
     result: StageResult
     reduction: Reduction

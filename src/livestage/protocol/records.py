@@ -8,7 +8,7 @@ from typing import Self
 import msgspec
 from msgspec import Struct
 
-from livestage.protocol.digests import Buffer, compute_secure_digest
+from livestage.protocol.digests import Buffer, compute_digest, compute_secure_digest
 from livestage.protocol.job import BoundaryBits, GradientBits, MatmulPrecision
 from livestage.protocol.origins import ImportedSource, Origin
 
@@ -123,6 +123,8 @@ class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     """Earlier steps that rollbacks undid or skipped. 0 in a skipped step, or without `compute_version`."""
     update_delay: int = 0
     """That of the step's revision. 0 in a skipped step."""
+    shard_sizes: tuple[int, ...] = msgspec.field(default=(), name="sizes")
+    """The microbatches of each shard, if the leader has chosen them. Otherwise they are divided evenly."""
 
 
 class StepSpec(Struct, frozen=True, array_like=True):
@@ -169,6 +171,9 @@ class StepSpec(Struct, frozen=True, array_like=True):
     @property
     def is_skipped(self) -> bool:
         return self.microbatch_count == 0
+
+    def compute_digest(self) -> bytes:
+        return compute_digest(msgspec.msgpack.encode(self))
 
     def has_update(self, total: Reduction) -> bool:
         return not self.is_skipped and total.is_finite and not total.exceeds(self.full_plan.spike_limit)

@@ -7,7 +7,8 @@ checkpointing. The last stage computes the loss at the start of its first backwa
 A shard is a range of the step's microbatches. Each shard runs in that order, from the parent version.
 """
 
-from collections.abc import Iterator
+import itertools
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec import UNSET, UnsetType
@@ -34,7 +35,9 @@ def _split_range(length: int, part_count: int, index: int) -> range:
 
 
 def get_shard_microbatches(spec: StepSpec, shard: int) -> range:
-    """The last shards are empty if the batch has fewer rows than shards."""
+    """Shards after the first can be empty if the batch has few rows."""
+    if sizes := spec.full_plan.shard_sizes:
+        return range(sum(sizes[:shard]), sum(sizes[: shard + 1]))
     return _split_range(spec.microbatch_count, spec.shard_count, shard)
 
 
@@ -68,6 +71,17 @@ def limit_microbatch_count(count: int, row_count: int, min_microbatch_rows: int 
     return min(count, row_count // (min_microbatch_rows or 1) or row_count)
 
 
+def count_layout_microbatches(manifest: JobManifest) -> int:
+    """Return the microbatches of a batch that has enough rows."""
+    return max(get_max_microbatch_count(manifest), manifest.config.max_shard_count)
+
+
+def _scale_sizes(sizes: Sequence[int], total: int) -> tuple[int, ...]:
+    """Round the boundaries up, so that shard 0, whose buffers the step keeps, is never empty."""
+    boundaries = (-(-boundary * total // sum(sizes)) for boundary in itertools.accumulate(sizes, initial=0))
+    return tuple(stop - start for start, stop in itertools.pairwise(boundaries))
+
+
 def create_plan(
     config: JobConfig,
     row_count: int,
@@ -75,13 +89,17 @@ def create_plan(
     loss_mode: LossMode,
     state_bytes: int,
     min_microbatch_rows: int | UnsetType = UNSET,
+    layout: Sequence[int] = (),
 ) -> StepPlan:
-    """`state_bytes` is the size of the largest stage."""
-    shard_count = config.data_parallel_size
+    """`state_bytes` is the size of the largest stage. `layout` has the shards' relative sizes."""
+    microbatch_count = limit_microbatch_count(
+        max(max_microbatch_count, config.max_shard_count), row_count, min_microbatch_rows
+    )
+    shard_count = len(layout) or config.max_shard_count
     shard_bytes = state_bytes * config.gradient_bits // _STATE_BITS_PER_PARAMETER // shard_count
     slice_count = shard_count * min(_MAX_SLICES_PER_SHARD, 1 + shard_bytes // _SLICE_BYTES)
     return StepPlan(
-        limit_microbatch_count(max(max_microbatch_count, shard_count), row_count, min_microbatch_rows),
+        microbatch_count,
         loss_mode,
         shard_count,
         slice_count if shard_count > 1 else 0,
@@ -89,6 +107,7 @@ def create_plan(
         config.matmul_precision,
         config.boundary_bits,
         update_delay=config.update_delay if shard_count > 1 else 0,
+        shard_sizes=_scale_sizes(layout, microbatch_count) if layout else (),
     )
 
 
@@ -103,7 +122,11 @@ def can_overlap(older: StepSpec, newer: StepSpec) -> bool:
 
 
 def plan_step(
-    manifest: JobManifest, batch: BatchRecord, learning_rate_scale: float = 1.0, is_skipped: bool = False
+    manifest: JobManifest,
+    batch: BatchRecord,
+    learning_rate_scale: float = 1.0,
+    is_skipped: bool = False,
+    layout: Sequence[int] = (),
 ) -> StepSpec:
     """Return the spec of the uncommitted step that trains on `batch`."""
     loss_mode = (
@@ -113,5 +136,5 @@ def plan_step(
     if batch.row_count and not is_skipped:
         state_bytes = max(stage.state_bytes for stage in manifest.stages)
         count, min_rows = get_max_microbatch_count(manifest), manifest.min_microbatch_rows
-        plan = create_plan(manifest.config, batch.row_count, count, loss_mode, state_bytes, min_rows)
+        plan = create_plan(manifest.config, batch.row_count, count, loss_mode, state_bytes, min_rows, layout)
     return StepSpec(batch.step, batch.batch_digest, batch.row_count, plan, learning_rate_scale)

@@ -23,7 +23,7 @@ def compute_interval_s(
     A restart also replays the steps after the floor and runs a new one, perhaps with all its shards.
     """
     floor_s = min(job.max_lag_steps * step_replay_s, TIMEOUTS.demotion_s + step_replay_s)
-    reserved_s = START_UP_S + floor_s + job.data_parallel_size * step_time_s
+    reserved_s = START_UP_S + floor_s + job.max_shard_count * step_time_s
     return max(TIMEOUTS.demotion_s, restart_time_s - reserved_s)
 
 

@@ -334,6 +334,7 @@ class StageSession:
                 view.epoch,
                 run.step,
                 run.generation,
+                run.spec.compute_digest(),
                 self.stepper.digest,
                 run.result,
                 run.total,

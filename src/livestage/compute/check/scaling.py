@@ -37,7 +37,7 @@ _MIN_LARGEST_ROW_COUNT = 4
 def find_shard_refusal(profile: JobProfile) -> str | None:
     """Return why the model cannot have several shards, or `None`."""
     config = profile.manifest.config
-    if config.data_parallel_size == 1:
+    if not config.is_sharded:
         try:
             JobTrial(replace(config, data_parallel_size=2), config.microbatch_count).run_stages(
                 lambda _: None

@@ -127,7 +127,7 @@ class Assignments:
 
     def update_stages(self) -> set[int]:
         """Follow the holders and their liveness. Return the stages in which a listed step has changed."""
-        if self._context.job.data_parallel_size == 1:
+        if not self._context.job.is_sharded:
             return set()
         now, workers = self._context.get_time(), self._fleet.workers
         self._departure_times = {
@@ -179,14 +179,14 @@ class Assignments:
             and worker.member.name not in self._avoided_holders
         ]
         indexes = {w.member.name: w.member.replica_index for w in _prefer_holders(staying, timely)}
-        slots = shard_layout.fill_slots(indexes, job.leading_holder_count, job.data_parallel_size)
+        slots = shard_layout.fill_slots(indexes, job.leading_holder_count, job.max_shard_count)
         trailing = [worker.member.name for worker in staying if worker.member.name not in indexes]
         hosts = self._fleet.stages[index].get_hosts()
         if (slots, trailing, hosts) != self._layout_holders.get(index):
             self._layout_holders[index] = (slots, trailing, hosts)
             self._layouts[index] = [
                 shard_layout.create_assignment(
-                    slots, trailing, job.data_parallel_size, job.computations_per_shard, step, hosts
+                    slots, trailing, job.max_shard_count, job.computations_per_shard, step, hosts
                 )
                 for step in range(2)
             ]
@@ -196,7 +196,7 @@ class Assignments:
     ) -> None:
         """A holder that is only unresponsive keeps its work, which it continues if it returns."""
         job, stage = self._context.job, self._fleet.stages[index]
-        counts: list[int] = [job.computations_per_shard] * job.data_parallel_size
+        counts: list[int] = [job.computations_per_shard] * job.max_shard_count
         if is_next_step:
             work.cut_off_holders.update(
                 w.member.name for w in holders if w.report is not None and w.report.is_waiting_for_input
@@ -229,7 +229,7 @@ class Assignments:
         """Without two votes, the only holder that has a shard's result may be unable to send it."""
         has_quorum = self._fleet.is_quorum(self._committer.get_counted_votes()[index])
         groups = self._committer.find_unconfirmed_groups(index)
-        return groups if groups or has_quorum else range(self._context.job.data_parallel_size)
+        return groups if groups or has_quorum else range(self._context.job.max_shard_count)
 
     def _update_overdue_count(self) -> None:
         stuck_s = self._health.get_stuck_time() or 0.0

@@ -19,7 +19,7 @@ from livestage.coordinator.schema import StoredState
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.messages import Vote
 from livestage.protocol.quorum import QUORUM_SIZE, Hosts
-from livestage.protocol.records import CommitRecord, Rollback, StepPlan
+from livestage.protocol.records import CommitRecord, Rollback, StepSpec
 from livestage.protocol.text import format_stages
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.storage.log import compute_genesis_hash
@@ -51,8 +51,9 @@ class VoteCheck(NamedTuple):
 class _VoteSet:
     """The votes for one step in one generation."""
 
-    def __init__(self, stage_count: int, plan: StepPlan, computation_count: int) -> None:
-        self.plan = plan
+    def __init__(self, stage_count: int, spec: StepSpec, computation_count: int) -> None:
+        self.plan = spec.full_plan
+        self.spec_digest = spec.compute_digest()
         self.votes: StepVotes = [{} for _ in range(stage_count)]
         self.quorum_waits_s: dict[int, float] = {}
         """For each stage that has enough votes, the time from its first vote until then."""
@@ -143,7 +144,6 @@ class Committer:
         state = self._state
         if vote.step <= state.head:
             record = self._log.records.get(vote.step)
-            # An earlier generation can have run the step with another specification.
             if record is not None and vote.generation >= record.generation:
                 return self._check_vote(name, stage, vote, record)
         elif (
@@ -151,11 +151,14 @@ class Committer:
             and vote.generation == state.generation
         ):
             key, job = (vote.step, vote.generation), self._context.job
-            if key not in self._vote_sets:
-                plan = create_step_spec(state, vote.step, self._context.manifest).full_plan
-                self._vote_sets[key] = _VoteSet(job.stage_count, plan, job.computations_per_shard)
-            if shard_votes.is_vote_well_formed(vote, self._vote_sets[key].plan):
-                self._vote_sets[key].add_vote(stage, name, vote, self._context.get_time())
+            if (vote_set := self._vote_sets.get(key)) is None:
+                spec = create_step_spec(state, vote.step, self._context.manifest)
+                vote_set = _VoteSet(job.stage_count, spec, job.computations_per_shard)
+            if vote.spec_digest != vote_set.spec_digest:
+                self._context.environment.log_event("vote_has_other_spec", worker=name, step=vote.step)
+            elif shard_votes.is_vote_well_formed(vote, vote_set.plan):
+                self._vote_sets[key] = vote_set
+                vote_set.add_vote(stage, name, vote, self._context.get_time())
         return []
 
     def handle_tick(self, step_latency_s: float, is_copy_awaited: bool) -> list[VoteCheck]:
@@ -314,6 +317,8 @@ class Committer:
         return [result.state_digest for result in self._state.commits[self._state.head].results]
 
     def _check_vote(self, name: str, stage: int, vote: Vote, record: CommitRecord) -> list[VoteCheck]:
+        if vote.spec_digest != record.spec.compute_digest():
+            return []
         result, parent_digest = record.results[stage], self.get_state_digest(stage, vote.step - 1)
         if record.spec.is_sharded:
             result = replace(result, forward_output=b"")

@@ -63,8 +63,11 @@ def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> St
     is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in get_step_controls(state, step))
     is_skipped |= step <= state.settings.last_skipped_step
     rollback = state.get_pending_rollback()
-    spec = plan_step(manifest, state.get_batch_record(step), get_learning_rate_scale(state, step), is_skipped)
-    baseline = get_pending_value(state.progress.spike_baselines, step - state.head - 1)
+    layouts, offset = state.progress.shard_layouts, step - state.head - 1
+    layout = get_pending_value(layouts, offset) if layouts else ()
+    scale = get_learning_rate_scale(state, step)
+    spec = plan_step(manifest, state.get_batch_record(step), scale, is_skipped, layout)
+    baseline = get_pending_value(state.progress.spike_baselines, offset)
     plan = replace(
         spec.full_plan,
         revision=state.settings.revision,

@@ -63,7 +63,7 @@ class Health:
             failures = [(w, failure) for w in holders if (failure := get_current_failure(w, self._state))]
             # A failing shard is passed from holder to holder, which would take long to reach all of them.
             is_shard_failing = (
-                self._context.job.data_parallel_size > 1
+                self._context.job.is_sharded
                 and len(failures) >= 2 * QUORUM_SIZE
                 and count_hosts(w for w, _ in failures) >= QUORUM_SIZE
             )

@@ -121,7 +121,7 @@ class Membership:
             has_proposal=self._revisions.proposal is not None,
             version=state.membership_version + 1,
             unix_time=self._context.environment.get_unix_time(),
-            shard_count=job.data_parallel_size,
+            shard_count=job.max_shard_count,
             leading_count=job.leading_holder_count,
             step_time_s=self._clock.step_latency_s or 0.0,
             has_hosts_for_quorums=self._fleet.has_hosts_for_quorums,

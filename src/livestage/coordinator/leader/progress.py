@@ -43,6 +43,11 @@ def count_discarded_steps(progress: Progress, step: int) -> int:
     return count
 
 
+def add_layout(progress: Progress, layout: tuple[int, ...], job: JobConfig) -> Progress:
+    """Return the progress after a commit, in which `layout` follows the steps that were listed."""
+    return replace(progress, shard_layouts=_shift_values(progress.shard_layouts, layout, job))
+
+
 def add_commit(progress: Progress, record: CommitRecord, job: JobConfig, last_skipped_step: int) -> Progress:
     baselines = progress.spike_baselines
     progress = replace(progress, spike_baselines=_shift_values(baselines, baselines[-1], job))

@@ -23,7 +23,7 @@ class Reruns:
         """Since when the stage's most advanced member has reported its next step as unavailable."""
 
     def handle_tick(self) -> None:
-        if self._context.job.data_parallel_size == 1 and self._state.settings.revision is None:
+        if not self._context.job.is_sharded and self._state.settings.revision is None:
             return
         for index, stage in enumerate(self._fleet.stages):
             members = [w for w in stage.holders + stage.learners if w.is_live and _may_have_state(w, index)]

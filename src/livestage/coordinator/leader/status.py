@@ -76,8 +76,8 @@ def collect_facts(
         holders_per_stage=max(
             QUORUM_SIZE, min(context.job.target_holder_count, usable_count // context.job.stage_count)
         ),
-        data_parallel_size=context.job.data_parallel_size,
-        useful_compute_share=_compute_useful_share(stages, workers, context.job.data_parallel_size),
+        data_parallel_size=context.job.max_shard_count,
+        useful_compute_share=_compute_useful_share(stages, workers, context.job.max_shard_count),
         stages=stages,
         revision=context.manifest.revision or 0,
         spike_count=state.progress.spike_count,

@@ -117,7 +117,7 @@ class Throttle:
         self._starved_stages = set(filter(self._is_starved, range(len(self._fleet.stages))))
         if self._starved_stages:
             needed_s = max(needed_s, min(MAX_DELAY_S, self._step_time_s or 0.0))
-        if replaced and self._context.job.data_parallel_size == 1:  # With shards, a leaver needs no gap.
+        if replaced and not self._context.job.is_sharded:  # With shards, a leaver needs no gap.
             needed_s = max(needed_s, old_delay_s, SOFT_MAX_DELAY_S * bool(replaced & self._replaced_stages))
         if self._is_within_feed_gap(needed_s):
             needed_s = 0.0
@@ -126,7 +126,7 @@ class Throttle:
 
     def _find_handoff_delay(self) -> float:
         """A successor can lag by a whole step. With long steps, that is too much for a single stall."""
-        if not self._replaced_stages or self._context.job.data_parallel_size > 1:
+        if not self._replaced_stages or self._context.job.is_sharded:
             return 0.0
         if not any(_has_replaced_leaver(self._fleet.stages[index]) for index in self._replaced_stages):
             return 0.0
@@ -166,7 +166,7 @@ class Throttle:
             time_left_s = min(self._list_times_left(stage), default=None)
             delays_s = sorted(compute_delay(estimate, step_time_s, time_left_s) for estimate in estimates)
             return 0.0 if stage.is_short_of_holders() else delays_s[:missing_count][-1]
-        if self._context.job.data_parallel_size > 1:
+        if self._context.job.is_sharded:
             return 0.0  # Its replay is short, and any delay ends the overlap of a step with the last commit.
         # A learner that could not keep up as a holder is helped only as a stage's new third holder.
         return max(

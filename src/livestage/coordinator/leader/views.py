@@ -170,9 +170,7 @@ class Views:
         previous = self._stages.get(index, _StageView())
         is_slow = is_step_slow(stage, self._state.head, self._assignments.get_next_assignment(index))
         peers = tuple(_create_peer(w, floor) for w in order_replicas(stage, recent_head) + stage.learners)
-        tied_name = (
-            self._effectiveness.tied_holders.get(index) if self._context.job.data_parallel_size == 1 else None
-        )
+        tied_name = self._effectiveness.tied_holders.get(index) if not self._context.job.is_sharded else None
         return _StageView(
             peers,
             tuple(replace(p, is_responsive=False) if p.name == tied_name else p for p in peers)

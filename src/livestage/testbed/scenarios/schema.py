@@ -12,9 +12,9 @@ from livestage.protocol.coordinator_set import MAX_COORDINATOR_COUNT
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import (
     MAX_HOLDER_COUNT,
-    MAX_SHARD_COUNT,
     MAX_STAGE_COUNT,
     BoundaryBits,
+    DataParallelSize,
     GradientBits,
     MatmulPrecision,
 )
@@ -62,7 +62,7 @@ class ScenarioJob(_Table, frozen=True, kw_only=True):
     activation_mb: Positive = 16.0
     step_period_s: Annotated[float, Meta(ge=0, le=3600)]
     holders_per_stage: Annotated[int, Meta(ge=2, le=MAX_HOLDER_COUNT)] = 5
-    data_parallel_size: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] = 1
+    data_parallel_size: DataParallelSize = 1
     computations_per_shard: Literal[1, 2] = 2
     gradient_bits: GradientBits = 32
     matmul_precision: MatmulPrecision = "float32"
