@@ -3,23 +3,29 @@
 A step's assignment follows the stage's holders until the step can have started. Then it is only repaired.
 """
 
-import statistics
+import functools
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.controls import get_step_layout
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
 from livestage.coordinator.leader.health import Health, has_reported_fault
+from livestage.coordinator.leader.layouts import Layouts
+from livestage.coordinator.leader.speeds import Speeds
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement import shard_layout
+from livestage.coordinator.placement.slots import find_slow_holders, rank_slots
 from livestage.coordinator.schema import StoredState
+from livestage.protocol.job import MIN_AUTO_SHARD_COUNT
 from livestage.protocol.messages import NO_VERSION, Role, Vote
 from livestage.protocol.quorum import QUORUM_SIZE, Hosts, get_servers
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.shards import StageAssignment, StepAssignment
-from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS, compute_backoff
+from livestage.protocol.speeds import HolderSpeed
+from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 
 
 @dataclass(slots=True)
@@ -34,6 +40,21 @@ class _StageWork:
     """It then keeps its further holders, also once their votes have confirmed every shard."""
 
 
+@dataclass(slots=True)
+class _Candidates:
+    """A stage's holders for the steps that have not started."""
+
+    indexes: dict[str, int]
+    """The replica indexes of the timely ones."""
+    trailing: list[str]
+    departing: set[str]
+    """Among `indexes`, in a job whose layouts are chosen."""
+    hosts: Hosts
+    ranking: dict[str, HolderSpeed] = field(default_factory=dict, compare=False)
+    assignments: dict[tuple[int, int], StageAssignment] = field(default_factory=dict, compare=False)
+    """By the step's shard count and parity."""
+
+
 class Assignments:
     def __init__(
         self,
@@ -46,15 +67,16 @@ class Assignments:
     ) -> None:
         self.partly_reached_stages: set[int] = set()
         """Each of their holders serves every shard, since an adjacent stage reaches only some of them."""
+        self.speeds = Speeds(fleet)
+        self.layouts = Layouts(context, state)
         self._context = context
         self._state = state
         self._fleet = fleet
         self._clock = clock
         self._committer = committer
         self._health = health
-        self._layouts: dict[int, list[StageAssignment]] = {}
-        """By stage, the assignments of the even and the odd steps that have not started."""
-        self._layout_holders: dict[int, tuple[list[str], list[str], Hosts]] = {}
+        self._candidates: dict[int, _Candidates] = {}
+        """By stage. Each commit replaces them, since it updates the speeds."""
         self._steps: dict[int, list[_StageWork]] = {}
         self._departure_times: dict[str, float] = {}
         """When placement last asked for each departing holder."""
@@ -78,7 +100,15 @@ class Assignments:
         """Return that of step `head + 1`, which is empty in a job with one shard."""
         if (stages := self._steps.get(self._state.head + 1)) is not None:
             return stages[stage].current
-        return self._layouts[stage][(self._state.head + 1) % 2] if self._layouts else StageAssignment()
+        return self._plan_assignment(stage, self._state.head + 1) if self._candidates else StageAssignment()
+
+    def choose_layout(self) -> tuple[int, ...]:
+        """Return the shard sizes that suit the holders which a step would get now."""
+        self._renew_candidates()
+        stages = self._candidates.values()
+        return self.layouts.choose_layout(
+            [[speed for name, speed in item.ranking.items() if name not in item.departing] for item in stages]
+        )
 
     def find_needed_holders(self, stage: int) -> set[str]:
         """Return the holders that have a shard in a listed step, unless the steps are blocked."""
@@ -96,16 +126,18 @@ class Assignments:
 
     def handle_commit(self, record: CommitRecord) -> None:
         now, self._overdue_count = self._context.get_time(), 0
+        self.speeds.handle_commit(record.spec, now)
         self._avoided_holders = {name: time for name, time in self._avoided_holders.items() if time > now}
         for index, work in enumerate(self._steps.pop(record.step, ())):
+            stage = self._fleet.stages[index]
             if work.current != work.planned:
                 names = {name for names in work.planned.reducers for name in names} - {*record.voters[index]}
-                stage = self._fleet.stages[index]
                 for worker in stage.holders:
                     if worker.is_responsive and worker.member.name in names:
                         self._avoided_holders[worker.member.name] = now + TIMEOUTS.absence_s
-                # The step that this commit makes runnable can start before the next `update_stages`.
-                self._update_layout(index, self._list_usable_holders(stage))
+        # The step that this commit makes runnable can start before the next `update_stages`.
+        if self._candidates:
+            self._renew_candidates()
 
     def handle_vote(self, name: str, vote: Vote) -> None:
         is_candidate = name in self._avoided_holders and vote.shards
@@ -117,13 +149,13 @@ class Assignments:
 
     def discard_steps(self) -> None:
         """Forget all assignments, because the steps' plans have changed."""
-        self._layouts, self._layout_holders, self._steps, self._overdue_count = {}, {}, {}, 0
+        self._candidates, self._steps, self._overdue_count = {}, {}, 0
 
     def add_runnable_steps(self) -> None:
-        for step in range(self._state.head + 1, self._clock.runnable_step + 1) if self._layouts else ():
+        for step in range(self._state.head + 1, self._clock.runnable_step + 1) if self._candidates else ():
             if step not in self._steps:
-                layouts = (pair[step % 2] for pair in self._layouts.values())
-                self._steps[step] = [_StageWork(layout, layout) for layout in layouts]
+                planned = (self._plan_assignment(index, step) for index in self._candidates)
+                self._steps[step] = [_StageWork(item, item) for item in planned]
 
     def update_stages(self) -> set[int]:
         """Follow the holders and their liveness. Return the stages in which a listed step has changed."""
@@ -142,15 +174,15 @@ class Assignments:
         self._update_overdue_count()
         next_step, changed_stages = self._state.head + 1, set()
         # A holder starts a step only after it has applied the previous one, for which it then votes.
-        last_started_step = next_step + self._committer.has_votes()
+        last_started_step = next_step + self._committer.has_votes() + self._context.job.update_delay
         for index, stage in enumerate(self._fleet.stages):
             holders = self._list_usable_holders(stage)
-            self._update_layout(index, holders)
+            self._update_candidates(index, holders)
             for step, stages in self._steps.items():
                 work = stages[index]
                 old = work.current
                 if step > last_started_step:
-                    work.planned = work.current = self._layouts[index][step % 2]
+                    work.planned = work.current = self._plan_assignment(index, step)
                 else:
                     self._repair_work(work, index, holders, is_next_step=step == next_step)
                 if work.current != old:
@@ -164,39 +196,80 @@ class Assignments:
     def _is_working(self, worker: WorkerState) -> bool:
         return worker.member.drain is not DrainKind.QUARANTINE and not has_reported_fault(worker, self._state)
 
-    def _update_layout(self, index: int, holders: list[WorkerState]) -> None:
-        job, head = self._context.job, self._state.head
+    def _renew_candidates(self) -> None:
+        self._candidates = {}
+        for index, stage in enumerate(self._fleet.stages):
+            self._update_candidates(index, self._list_usable_holders(stage))
+
+    def _update_candidates(self, index: int, holders: list[WorkerState]) -> None:
+        head, is_auto = self._state.head, self._context.job.has_auto_layout
         staying = _prefer_holders(holders, [w for w in holders if w.member.name not in self._departure_times])
-        # Beyond this, a holder delays a step more than a second shard on another holder does.
-        usual_s = statistics.median_low([w.usual_busy_s for w in staying if w.usual_busy_s] or [0.0])
-        max_busy_s = OVERDUE_STEP_FACTOR * usual_s + TIMEOUTS.lag_s
+        available = holders if is_auto else staying
         timely = [
             worker
-            for worker in staying
+            for worker in available
             if not NO_VERSION < worker.version < head - 1
             and not worker.has_lost_state
-            and worker.usual_busy_s <= max_busy_s
             and worker.member.name not in self._avoided_holders
         ]
-        indexes = {w.member.name: w.member.replica_index for w in _prefer_holders(staying, timely)}
-        slots = shard_layout.fill_slots(indexes, job.leading_holder_count, job.max_shard_count)
+        timely = _prefer_holders(available, timely)
+        indexes = {w.member.name: w.member.replica_index for w in timely}
         trailing = [worker.member.name for worker in staying if worker.member.name not in indexes]
-        hosts = self._fleet.stages[index].get_hosts()
-        if (slots, trailing, hosts) != self._layout_holders.get(index):
-            self._layout_holders[index] = (slots, trailing, hosts)
-            self._layouts[index] = [
-                shard_layout.create_assignment(
-                    slots, trailing, job.max_shard_count, job.computations_per_shard, step, hosts
-                )
-                for step in range(2)
-            ]
+        departing = indexes.keys() - {
+            w.member.name for w in _prefer_holders(timely, [w for w in timely if w in staying])
+        }
+        candidates = _Candidates(indexes, trailing, departing, self._fleet.stages[index].get_hosts())
+        if candidates != self._candidates.get(index):
+            candidates.ranking = self.layouts.rank_holders(index, timely) if is_auto else {}
+            self._candidates[index] = candidates
+
+    def count_shards(self, step: int) -> int:
+        return len(get_step_layout(self._state, step)) or self._context.job.max_shard_count
+
+    def _plan_assignment(self, index: int, step: int) -> StageAssignment:
+        job, candidates, shard_count = self._context.job, self._candidates[index], self.count_shards(step)
+        if (key := (shard_count, step % 2)) not in candidates.assignments:
+            if job.has_auto_layout:
+                slots, slow = self._group_slots(candidates, shard_count)
+            else:
+                holders = self._fleet.stages[index].holders
+                slots, slow = self._choose_slots(candidates.indexes, shard_count, holders, candidates.hosts)
+            trailing, computation_count = candidates.trailing + slow, job.computations_per_shard
+            candidates.assignments[key] = shard_layout.create_assignment(
+                slots, trailing, shard_count, computation_count, step, candidates.hosts
+            )
+        return candidates.assignments[key]
+
+    def _group_slots(self, candidates: _Candidates, shard_count: int) -> tuple[list[str], list[str]]:
+        """Like `_choose_slots`, but holders of similar speeds share a shard, whose size is for that speed."""
+        group_size = self._context.job.computations_per_shard
+        names = [name for name in candidates.ranking if name not in candidates.departing]
+        if len(names) < group_size * shard_count and shard_count > MIN_AUTO_SHARD_COUNT:
+            names = list(candidates.ranking)  # The layout preceded the departure, and later ones are smaller.
+        leading, others = names[: group_size * shard_count], names[group_size * shard_count :]
+        return [name for replica in range(group_size) for name in leading[replica::group_size]], others
+
+    def _choose_slots(
+        self, indexes: dict[str, int], shard_count: int, holders: list[WorkerState], hosts: Hosts
+    ) -> tuple[list[str], list[str]]:
+        """Return the holders of `indexes` in slot order, and those that are too slow for any slot."""
+        leading_count = self._context.job.computations_per_shard * shard_count
+        estimate_times_s = functools.cache(functools.partial(self.speeds.estimate_step_times, holders))
+        slots = shard_layout.fill_slots(indexes, leading_count, shard_count)
+        slots = rank_slots(slots, estimate_times_s(1), (leading_count, shard_count))
+        slow = find_slow_holders(slots[:leading_count], leading_count, estimate_times_s)
+        fast = [name for name in slots[:leading_count] if name not in slow]
+        if not slow or len(get_servers(fast, hosts)) < QUORUM_SIZE:
+            return slots, []
+        fast_indexes = {name: index for index, name in enumerate(slots) if name in fast}
+        return shard_layout.fill_slots(fast_indexes, leading_count, shard_count), slow + slots[leading_count:]
 
     def _repair_work(
         self, work: _StageWork, index: int, holders: list[WorkerState], is_next_step: bool
     ) -> None:
         """A holder that is only unresponsive keeps its work, which it continues if it returns."""
         job, stage = self._context.job, self._fleet.stages[index]
-        counts: list[int] = [job.computations_per_shard] * job.max_shard_count
+        counts: list[int] = [job.computations_per_shard] * len(work.planned.sources)
         if is_next_step:
             work.cut_off_holders.update(
                 w.member.name for w in holders if w.report is not None and w.report.is_waiting_for_input
@@ -229,7 +302,7 @@ class Assignments:
         """Without two votes, the only holder that has a shard's result may be unable to send it."""
         has_quorum = self._fleet.is_quorum(self._committer.get_counted_votes()[index])
         groups = self._committer.find_unconfirmed_groups(index)
-        return groups if groups or has_quorum else range(self._context.job.max_shard_count)
+        return groups if groups or has_quorum else range(self.count_shards(self._state.head + 1))
 
     def _update_overdue_count(self) -> None:
         stuck_s = self._health.get_stuck_time() or 0.0

@@ -59,15 +59,18 @@ def get_step_controls(state: StoredState, step: int) -> tuple[ControlRecord, ...
     return tuple(control for control in state.settings.controls if control.step == step)
 
 
+def get_step_layout(state: StoredState, step: int) -> tuple[int, ...]:
+    """Return the stored shard sizes of `step`, which is after the head. Only "auto" has any."""
+    return get_pending_value(state.progress.shard_layouts or ((),), step - state.head - 1)
+
+
 def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> StepSpec:
     is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in get_step_controls(state, step))
     is_skipped |= step <= state.settings.last_skipped_step
     rollback = state.get_pending_rollback()
-    layouts, offset = state.progress.shard_layouts, step - state.head - 1
-    layout = get_pending_value(layouts, offset) if layouts else ()
-    scale = get_learning_rate_scale(state, step)
+    scale, layout = get_learning_rate_scale(state, step), get_step_layout(state, step)
     spec = plan_step(manifest, state.get_batch_record(step), scale, is_skipped, layout)
-    baseline = get_pending_value(state.progress.spike_baselines, offset)
+    baseline = get_pending_value(state.progress.spike_baselines, step - state.head - 1)
     plan = replace(
         spec.full_plan,
         revision=state.settings.revision,
