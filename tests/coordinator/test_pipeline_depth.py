@@ -7,26 +7,14 @@ import pytest
 
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
-from livestage.protocol.messages import View
-from livestage.protocol.records import ControlKind, StepSpec
+from livestage.protocol.records import ControlKind
+from tests.simulation.layouts import record_listed_specs
 from tests.simulation.settings import Settings
-from tests.simulation.simulation import Simulation, create_simulation
+from tests.simulation.simulation import create_simulation
 from tests.simulation.test_update_overlaps import update_job
 
 BACKLOG = replace(Settings(), data_parallel_size=2, step_period_s=0.01, max_pending_batches=8)
 PERIOD_S, LATENCY_S = 2.0, 3.0
-
-
-def record_listed_specs(simulation: Simulation) -> dict[tuple[int, int], set[StepSpec]]:
-    """The result is by generation and step."""
-    specs: dict[tuple[int, int], set[StepSpec]] = {}
-
-    def record_view(sender: object, peer: str, view: View) -> None:
-        for spec in view.pending:
-            specs.setdefault((view.generation, spec.step), set()).add(spec)
-
-    simulation.cluster.network.observers[View] = record_view
-    return specs
 
 
 @pytest.mark.parametrize("update_delay", [0, 1])
@@ -35,7 +23,7 @@ def test_no_commit_command_or_leader_changes_a_listed_step(update_delay: int) ->
         simulation.warm_up()
         cluster, history = simulation.cluster, simulation.history
         update_job(simulation, update_delay=update_delay, spike_factor=1e6)
-        specs, depths = record_listed_specs(simulation), set()
+        specs, depths = record_listed_specs(cluster), set()
         history.commit_listeners.append(lambda record: depths.add(max(specs)[1] - record.step + 1))
         for scale in (0.5, 0.25):
             simulation.scheduler.run_for(2)

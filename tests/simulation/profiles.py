@@ -13,6 +13,7 @@ from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY
 from tests.simulation import degradation_scenarios
 from tests.simulation.coordinator_changes import CoordinatorOperator
 from tests.simulation.floor_checker import check_floor_periodically
+from tests.simulation.layouts import add_auto_layout, vary_speeds
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.recovery import offer_recovered_state
@@ -45,6 +46,8 @@ FIRST_SHARED_HOST_OFFSET = 900_000
 """From this offset in each group of seeds on, several workers share each host."""
 FIRST_HALTED_RECLAIM_OFFSET = 800_000
 """From this offset on, a fifth of the seeds has the profile `halted_reclaim`."""
+AUTO_LAYOUT_OFFSETS = range(700_000, 800_000)
+"""In a group with shards, these have `data_parallel_size` = "auto", and servers of different speeds."""
 COORDINATOR_CHANGE_SEEDS = range(5_000_000, 6_000_000)
 """These have the profile `coordinators`, and neither shards, updates nor rollbacks."""
 DEGRADATION_SEEDS = range(100_000_000, 102_000_000)
@@ -447,6 +450,8 @@ def run_seed(
         )
     if seed % SEEDS_PER_GROUP >= FIRST_SHARED_HOST_OFFSET:
         settings = share_hosts(settings, generator)
+    if has_shards(seed) and seed % SEEDS_PER_GROUP in AUTO_LAYOUT_OFFSETS:
+        settings = add_auto_layout(settings, generator)
     if profile == "zone_outages":
         settings = add_zones(settings)
     if trace is not None:
@@ -455,6 +460,8 @@ def run_seed(
         simulation.cluster.network.traced_types = traced_messages
         try:
             check_floor_periodically(simulation)
+            if settings.data_parallel_size == "auto":
+                vary_speeds(simulation.cluster)
             if has_updates(seed):
                 # A lower target of holders would end the migration that must fail.
                 simulation.updater = Updater(simulation.cluster, keeps_target=profile == "failed_migration")

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from livestage.protocol.api import RevisionProgress, RevisionRequest
+from livestage.protocol.job import DataParallelSize
 from livestage.protocol.records import CommitRecord, Revision
 from livestage.protocol.revisions import apply_revision, get_revision_number
 from tests.simulation.clients import ApiClient
@@ -42,7 +43,7 @@ class Updater:
         config = replace(
             cluster.manifest.config,
             model=choose((cluster.manifest.config.model,) * 5 + (ABSENT_MODEL,)),
-            data_parallel_size=self._random.randint(1, cluster.settings.data_parallel_size),
+            data_parallel_size=self._draw_shards(),
             microbatch_count=self._random.randint(1, cluster.settings.microbatch_count),
             max_lag_steps=self._random.randint(1, cluster.settings.max_lag_steps),
         )
@@ -51,6 +52,11 @@ class Updater:
         number = (leader.process.machine.manifest.revision or 0) + 1
         manifest = replace(cluster.manifest, config=config, revision=number)
         self._send_request(RevisionRequest(manifest, self._random.getrandbits(62)))
+
+    def _draw_shards(self) -> DataParallelSize:
+        job = self._cluster.manifest.config
+        is_auto = job.has_auto_layout and self._random.random() < 0.7
+        return "auto" if is_auto else self._random.randint(1, job.max_shard_count)
 
     def _send_request(self, request: RevisionRequest) -> None:
         def handle_result(result: RevisionProgress | Exception) -> None:
@@ -75,7 +81,11 @@ class Updater:
             raise Violation("revision", f"step {record.step} has {revision} after {previous}")
         self._committed_revision = revision
         config = apply_revision(self._cluster.manifest, revision).config
-        has_other_plan = not record.spec.is_skipped and record.spec.shard_count != config.data_parallel_size
+        counts = range(2 if config.has_auto_layout else config.max_shard_count, config.max_shard_count + 1)
+        has_other_plan = not record.spec.is_skipped and (
+            record.spec.shard_count not in counts
+            or bool(record.spec.full_plan.shard_sizes) != config.has_auto_layout
+        )
         if config.model == ABSENT_MODEL or has_other_plan:
             raise Violation("revision", f"step {record.step} has {record.spec}")
         self._check_first_steps(record)

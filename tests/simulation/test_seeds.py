@@ -3,6 +3,7 @@
 import pytest
 
 from tests.simulation.profiles import (
+    AUTO_LAYOUT_OFFSETS,
     FIRST_HALTED_RECLAIM_OFFSET,
     FIRST_REVISED_SEED,
     FIRST_ROLLBACK_SEED,
@@ -14,6 +15,10 @@ from tests.simulation.profiles import (
 
 SEED_COUNTS = {0: 400, FIRST_SHARDED_SEED: 200, FIRST_SINGLE_COMPUTATION_SEED: 40}
 SEED_COUNTS |= {FIRST_HALTED_RECLAIM_OFFSET: 10, FIRST_SHARED_HOST_OFFSET: 20}
+SEED_COUNTS |= {
+    first_seed + AUTO_LAYOUT_OFFSETS.start: 10
+    for first_seed in (FIRST_SHARDED_SEED, FIRST_SINGLE_COMPUTATION_SEED, FIRST_ROLLBACK_SEED)
+}
 SEEDS_PER_TEST = 10
 SEEDS = [first_seed + offset for first_seed, count in SEED_COUNTS.items() for offset in range(count)]
 

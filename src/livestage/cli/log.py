@@ -76,6 +76,7 @@ def show_log(
     """List committed steps, with the operator commands that took effect at each."""
     import msgspec
 
+    from livestage.protocol.schedule import get_shard_microbatches
     from livestage.protocol.summaries import summarize_commit
 
     rows = []
@@ -90,6 +91,8 @@ def show_log(
             if is_json:
                 controls = [msgspec.structs.asdict(control) for control in record.controls]
                 extra = {"learning_rate_scale": record.spec.learning_rate_scale, "controls": controls}
+                shards = range(record.spec.shard_count)
+                extra["shard_sizes"] = [len(get_shard_microbatches(record.spec, shard)) for shard in shards]
                 print_json(msgspec.structs.asdict(summarize_commit(record)) | extra)
             else:
                 rows.append(_format_record(record))

@@ -48,10 +48,12 @@ class ExampleStep:
             {name: array[rows] for name, array in decode_batch(self.batch).items()}, max_microbatch_count
         )
 
-    def apply_config(self, config: JobConfig, state_bytes: int = 0) -> Self:
+    def apply_config(self, config: JobConfig, state_bytes: int = 0, layout: Sequence[int] = ()) -> Self:
         """Return the step with the job's shards and precisions. Otherwise it has one shard, in float32."""
         spec = self.spec
-        plan = create_plan(config, spec.row_count, spec.microbatch_count, spec.loss_mode, state_bytes)
+        plan = create_plan(
+            config, spec.row_count, spec.microbatch_count, spec.loss_mode, state_bytes, layout=layout
+        )
         return type(self)(replace(spec, plan=plan), self.batch)
 
 
