@@ -26,6 +26,8 @@ def create_executor(job, stage, **options):
 class LocalPipeline:
     planned_state_bytes = 16 << 20
     """Gives small models several slices for each shard."""
+    layouts = ((),)
+    """The steps have these shard sizes in turn."""
 
     def __init__(self, job, loss_mode=LossMode.WHOLE_BATCH, min_microbatch_rows=1):
         self.min_microbatch_rows = min_microbatch_rows
@@ -41,7 +43,8 @@ class LocalPipeline:
         digest = compute_secure_digest(encode_batch(batch))
         plan = count if self.loss_mode is LossMode.MICROBATCH_MEAN else StepPlan(count, self.loss_mode)
         if count and self.loss_mode is not LossMode.MICROBATCH_MEAN:
-            limits = self.planned_state_bytes, self.min_microbatch_rows
+            layout = self.layouts[self.step % len(self.layouts)]
+            limits = self.planned_state_bytes, self.min_microbatch_rows, layout
             plan = create_plan(self.job, row_count, self.job.microbatch_count, self.loss_mode, *limits)
         return StepSpec(self.step + 1, digest, row_count, plan, learning_rate_scale)
 

@@ -26,12 +26,14 @@ from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import update_pipeline
 from tests.compute.sharded import (
     AuditedStateful,
+    Composed,
     CountingSigns,
     ProcessModel,
     ProcessModule,
     Regressor,
     Stateful,
     TiedAverages,
+    TiedSequential,
     Triggered,
     WeightedAbsoluteLoss,
     create_job,
@@ -79,6 +81,14 @@ def test_each_optimizer_equals_the_unsplit_model(tmp_path, optimizer):
 )
 def test_model_structures_equal_the_unsplit_model(tmp_path, options):
     assert_equals_unsplit(start_pipeline(create_job(Regressor, **options)), REGRESSOR_BATCHES, tmp_path)
+
+
+@pytest.mark.parametrize("model", [Composed, TiedSequential])
+def test_changing_layouts_equal_the_unsplit_model(tmp_path, model):
+    """The batches of one and two rows leave shards empty, also between others."""
+    pipeline = start_pipeline(replace(create_job(model, "auto", max_gradient_norm=0.5), holders_per_stage=8))
+    pipeline.layouts = [(3, 1), (1, 1, 1, 1), (1, 3), (1, 2, 1)]
+    assert_equals_unsplit(pipeline, BATCHES, tmp_path)
 
 
 @pytest.mark.parametrize(("limit", "expected_order"), [(0, "fbfb"), (1 << 20, "ffbb")])

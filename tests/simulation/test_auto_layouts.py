@@ -75,14 +75,14 @@ def test_shard_count_follows_a_reclaim_and_the_return() -> None:
 
 
 def test_slow_holders_share_a_smaller_shard() -> None:
-    with create_simulation(settings=BACKLOG) as simulation:
+    with create_simulation(settings=replace(BACKLOG, microbatch_count=48, row_counts=(48,))) as simulation:
         simulation.warm_up()
         slow = [simulation.cluster.get_holders(stage)[index] for stage in (0, 1) for index in (0, 5)]
         for node in slow:
-            node.compute_slowdown = 2.0
+            node.compute_slowdown = 1.5
         run_steps(simulation, 8)
         *sizes, last_size = get_head_sizes(simulation)
-        assert len(sizes) == 3 and 2 * last_size <= min(sizes)
+        assert len(sizes) == 3 and 1.5 * last_size <= min(sizes)
         names = {name for stage in simulation.cluster.get_status().stages for name in stage.shards[-1]}
         assert names == {node.name for node in slow}
 
