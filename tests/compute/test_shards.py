@@ -85,7 +85,6 @@ def test_model_structures_equal_the_unsplit_model(tmp_path, options):
 
 @pytest.mark.parametrize("model", [Composed, TiedSequential])
 def test_changing_layouts_equal_the_unsplit_model(tmp_path, model):
-    """The batches of one and two rows leave shards empty, also between others."""
     pipeline = start_pipeline(replace(create_job(model, "auto", max_gradient_norm=0.5), holders_per_stage=8))
     pipeline.layouts = [(3, 1), (1, 1, 1, 1), (1, 3), (1, 2, 1)]
     assert_equals_unsplit(pipeline, BATCHES, tmp_path)

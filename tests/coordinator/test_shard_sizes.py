@@ -47,7 +47,7 @@ def test_layout_changes_only_for_a_gain() -> None:
     assert choose_layout([[FAST] * 4], 100, JOB, (34, 33, 33)) == (50, 50)
 
 
-def test_shards_partition_any_batch_and_the_first_is_never_empty() -> None:
+def test_shards_partition_any_batch_and_are_empty_only_without_rows() -> None:
     generator = random.Random(0)
     for _ in range(500):
         layout = [generator.randint(1, 9) for _ in range(generator.randint(2, 16))]
@@ -55,5 +55,6 @@ def test_shards_partition_any_batch_and_the_first_is_never_empty() -> None:
         plan = create_plan(job, row_count, sum(layout), LossMode.WHOLE_BATCH, 0, layout=layout)
         spec = StepSpec(1, b"", row_count, plan)
         shards = [get_shard_microbatches(spec, shard) for shard in range(spec.shard_count)]
-        assert shards[0] and list(itertools.chain(*shards)) == list(range(min(row_count, sum(layout))))
+        assert all(shards[:row_count])
+        assert list(itertools.chain(*shards)) == list(range(min(row_count, sum(layout))))
         assert row_count < sum(layout) or list(plan.shard_sizes) == layout

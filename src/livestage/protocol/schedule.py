@@ -35,7 +35,7 @@ def _split_range(length: int, part_count: int, index: int) -> range:
 
 
 def get_shard_microbatches(spec: StepSpec, shard: int) -> range:
-    """Shards after the first can be empty if the batch has few rows."""
+    """The last shards are empty if the batch has fewer rows than shards."""
     if sizes := spec.full_plan.shard_sizes:
         return range(sum(sizes[:shard]), sum(sizes[: shard + 1]))
     return _split_range(spec.microbatch_count, spec.shard_count, shard)
@@ -77,9 +77,12 @@ def count_layout_microbatches(manifest: JobManifest) -> int:
 
 
 def _scale_sizes(sizes: Sequence[int], total: int) -> tuple[int, ...]:
-    """Round the boundaries up, so that shard 0, whose buffers the step keeps, is never empty."""
-    boundaries = (-(-boundary * total // sum(sizes)) for boundary in itertools.accumulate(sizes, initial=0))
-    return tuple(stop - start for start, stop in itertools.pairwise(boundaries))
+    """Give each shard one microbatch, and the others in proportion. `total` is at most `sum(sizes)`."""
+    if (extra_count := total - len(sizes)) <= 0:
+        return tuple(int(shard < total) for shard in range(len(sizes)))
+    sums = list(itertools.accumulate((size - 1 for size in sizes), initial=0))
+    boundaries = (-(-item * extra_count // sums[-1]) for item in sums)
+    return tuple(1 + stop - start for start, stop in itertools.pairwise(boundaries))
 
 
 def create_plan(
