@@ -1,6 +1,8 @@
 """The forecaster's fused block against its separate operators."""
 
+import contextlib
 import itertools
+import os
 
 import pytest
 import torch
@@ -82,3 +84,28 @@ def test_bits_depend_on_neither_form_nor_core_count():
             pipeline.run_step(batch)
         results.add(pipeline.results)
     assert len(results) == 1
+
+
+def test_preempted_threads_change_no_bits():
+    """Eight threads on one CPU repeat each other's tasks, and finish theirs during later passes."""
+    block = create_pipeline({"hidden_width": 2048})[0].executors[1].built.gradients.direct_blocks[0]
+    inputs = torch.randn(3, 2, 64, 16, OPTIONS["width"])
+
+    def run_passes(input, gradient):
+        output, saved_tensors = block.run_forward(input)
+        return torch.stack([output, block.run_backward(saved_tensors, gradient)])
+
+    expected, cpus = list(itertools.starmap(run_passes, inputs)), os.sched_getaffinity(0)
+    activate_profile(8)
+    try:
+        set_process_affinity({min(cpus)})
+        for index in itertools.islice(itertools.cycle(range(len(inputs))), 60):
+            assert torch.equal(run_passes(*inputs[index]), expected[index])
+    finally:
+        set_process_affinity(cpus)
+
+
+def set_process_affinity(cpus):
+    for thread_id in os.listdir("/proc/self/task"):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread_id), cpus)
