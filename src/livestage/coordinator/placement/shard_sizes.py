@@ -34,12 +34,17 @@ class _ShardCost(NamedTuple):
         return max(busy_s, (self.fill_s + busy_s) / self.step_count)
 
 
+def _estimate_crossing_s(speed: HolderSpeed) -> float:
+    """The adjacent stages wait neither for the weight gradients nor for their exchange."""
+    return speed.microbatch_s * 2 / 3 + speed.link_s / 2
+
+
 def _estimate_cost(groups: Sequence[Sequence[HolderSpeed]], usual_size: float, job: JobConfig) -> _ShardCost:
     """`groups` has the shard's holders by stage. The first result goes on, and the others must keep up."""
     speeds = list(itertools.chain.from_iterable(groups))
     microbatch_s = max(speed.microbatch_s for speed in speeds)
     return _ShardCost(
-        sum(min(speed.microbatch_s + speed.link_s for speed in group) for group in groups),
+        sum(min(map(_estimate_crossing_s, group)) for group in groups),
         max(speed.estimate_step_s(usual_size) for speed in speeds) - usual_size * microbatch_s,
         microbatch_s,
         1 + job.update_delay,
