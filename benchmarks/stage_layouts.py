@@ -1,4 +1,4 @@
-"""A model of what shard sizes for each stage would gain over one layout for all. See journal/shard-layouts.md.
+"""Models what shard sizes for each stage would gain over one layout. See journal/shard-layouts.md.
 
 Each rule sizes the shards from a server's first two steps, and is scored on the mean of three. A shard's
 streams go on from its faster holder, and its slower one must keep up.

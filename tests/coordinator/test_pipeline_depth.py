@@ -24,7 +24,9 @@ def test_no_commit_command_or_leader_changes_a_listed_step(update_delay: int) ->
         cluster, history = simulation.cluster, simulation.history
         update_job(simulation, update_delay=update_delay, spike_factor=1e6)
         specs, depths = record_listed_specs(cluster), set()
-        history.commit_listeners.append(lambda record: depths.add(max(specs)[1] - record.step + 1))
+        history.commit_listeners.append(
+            lambda record: depths.add(max(specs, default=(0, 0))[1] - record.step + 1)
+        )
         for scale in (0.5, 0.25):
             simulation.scheduler.run_for(2)
             simulation.apply_control(ControlKind.SCALE_LEARNING_RATE, scale)

@@ -64,6 +64,7 @@ RULES = {
             Substitution(
                 Committer.handle_vote, "(vote.step, vote.generation)", "(vote.step, state.generation)"
             ),
+            Substitution(Committer.handle_vote, "vote.spec_digest != vote_set.spec_digest", "False"),
         ),
     ),
     "incarnation_of_a_vote": Rule(
