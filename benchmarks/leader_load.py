@@ -28,12 +28,13 @@ from livestage.protocol.config_files import load_config
 from livestage.protocol.digests import combine_digests, compute_digest
 from livestage.protocol.heartbeats import compute_heartbeat_interval
 from livestage.protocol.job import JobManifest
-from livestage.protocol.messages import NO_VERSION, Heartbeat, Message, View, Vote, WorkerCounters
+from livestage.protocol.messages import NO_VERSION, Heartbeat, Message, View, ViewDelta, Vote, WorkerCounters
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import Reduction, StageResult, StepSpec
 from livestage.protocol.replication import StoreWitness
 from livestage.protocol.shards import ShardResult, SumResult
 from livestage.protocol.timeouts import TIMEOUTS
+from livestage.protocol.view_deltas import apply_delta
 from livestage.testbed.cluster import LocalCluster, get_worker_name
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 
@@ -134,6 +135,8 @@ class SyntheticWorker:
     def _handle_message(self, sender: str, message: Message) -> None:
         if isinstance(message, View):
             self._handle_view(message)
+        elif isinstance(message, ViewDelta) and (view := apply_delta(self._view, message)) is not None:
+            self._handle_view(view)
         elif isinstance(message, StoreWitness) and message.witness > self._heartbeat.witness:
             self._heartbeat = replace(self._heartbeat, witness=message.witness)
             if message.is_awaited:

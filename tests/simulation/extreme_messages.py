@@ -53,6 +53,10 @@ def create_value(info: inspect.Type) -> Any:
     return defaults[type(info)]
 
 
+def create_message(message_type: type[Message], **fields: object) -> Message:
+    return msgspec.structs.replace(create_value(inspect.type_info(message_type)), **fields)
+
+
 def iterate_changes(info: inspect.Type) -> Iterator[Change]:
     """Yield a function for each value inside a type, and each extreme of that value."""
     match info:

@@ -103,6 +103,9 @@ class Process:
     def get_time(self) -> float:
         return self._scheduler.now + self.clock_offset_s + self.compute_s
 
+    def get_backlog_s(self) -> float:
+        return 0.0
+
     def get_unix_time(self) -> float:
         return self._scheduler.now + self.node.unix_offset_s
 

@@ -26,6 +26,7 @@ from livestage.protocol.messages import (
     PinRequest,
     ReadResponse,
     View,
+    ViewDelta,
     Vote,
 )
 from livestage.protocol.replication import CoordinatorHeartbeat, StoreBatch
@@ -114,7 +115,13 @@ def test_permissions_cover_every_type_and_separate_the_roles():
         PERMITTED_TYPES[CertificateRole(role)] for role in ("worker", "coordinator", "operator")
     )
     assert worker | coordinator == set(list_message_types())
-    assert {View, BatchResponse, CoordinatorHeartbeat, StoreBatch} <= coordinator - worker - operator
+    assert {
+        View,
+        ViewDelta,
+        BatchResponse,
+        CoordinatorHeartbeat,
+        StoreBatch,
+    } <= coordinator - worker - operator
     assert {Heartbeat, Vote} <= worker - coordinator - operator
 
 

@@ -5,7 +5,6 @@ import math
 
 import msgspec
 import pytest
-from msgspec import inspect
 from msgspec.structs import replace
 
 from livestage.coordinator.events import Observation
@@ -23,11 +22,7 @@ from livestage.protocol.nodes import StoreConfig
 from livestage.protocol.records import Reduction
 from livestage.protocol.state import StateDescriptor
 from livestage.transport.message_bounds import BoundedDecoder
-from tests.simulation.extreme_messages import create_value, pass_through_wire
-
-
-def create_message(message_type, **fields):
-    return replace(create_value(inspect.type_info(message_type)), **fields)
+from tests.simulation.extreme_messages import create_message, pass_through_wire
 
 
 def test_numbers_are_clamped_and_a_text_keeps_both_ends():

@@ -139,6 +139,8 @@ class Node:
     def handle_message(self, sender: str, message: messages.Message) -> None:
         if sender in self.revocations.enforced.entries:
             return
+        if self.leader and type(message) is messages.Heartbeat and self.leader.handle_repeat(sender, message):
+            return
         if isinstance(message, replication.StoreContents):  # Its sender can be in a set that the copy lacks.
             self.election.observe_term(schema.decode_leadership(message.values).term)
             self.copy.adopt_values(message.values)

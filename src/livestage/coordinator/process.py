@@ -140,6 +140,7 @@ async def _serve(
             lambda path: verify_snapshot(Path(config.data_directory, path)),
         )
         environment.set_message_handler(coordinator.handle_message)
+        environment.defer_worker_reads()
         environment.listen(endpoint.address, config.listen_host)
         await stack.enter_async_context(
             serve_api(

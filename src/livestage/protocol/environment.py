@@ -58,6 +58,9 @@ class Environment(Messenger, Protocol):
     def get_unix_time(self) -> float:
         """Return wall-clock seconds, which can jump."""
 
+    def get_backlog_s(self) -> float:
+        """Return for how long a worker's message may have waited for this process to read it."""
+
     def set_address(self, peer: str, address: str) -> None:
         """Record the `host:port` of `peer`. A peer that has connected to this node needs none."""
 

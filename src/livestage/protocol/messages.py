@@ -183,6 +183,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The worker's own `PYTHONHASHSEED`, which the upgrade of a job without one records."""
     pending_witness_position: Position = Position()
     """That of the newest witness whose write has not ended."""
+    has_missed_view: bool = False
+    """A `ViewDelta` since the last view did not apply to it."""
 
 
 class ReportRevocations(Message, frozen=True):
@@ -244,6 +246,8 @@ class View(Message, frozen=True, kw_only=True):
     sequence: int
     """Increases within a term."""
     leader: str
+    leader_incarnation: int
+    """A store that was rolled back can grant a term twice."""
     recipient: str
     membership_version: int
     incarnation: int
@@ -320,6 +324,16 @@ class View(Message, frozen=True, kw_only=True):
     def get_copy_sources(self) -> list[str]:
         """Return the peers to ask for state and step records."""
         return self.get_other_holders() or [peer.name for peer in self.get_other_members()]
+
+
+class ViewDelta(Message, frozen=True):
+    """The next view of a worker whose last one has these fields. See `view_deltas.py`."""
+
+    leader_incarnation: int
+    term: int
+    base_sequence: int
+    changes: dict[int, bytes]
+    """The encoded values, by the index of their field in `View`."""
 
 
 class CommitResponse(Message, frozen=True):

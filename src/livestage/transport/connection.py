@@ -12,6 +12,7 @@ from livestage.transport import sockets
 from livestage.transport.bulk_gate import MIN_TENSOR_BYTES, BulkGate
 from livestage.transport.frames import TLS_RECORD_BYTES, Channel, EncodedFrame, Frame, FrameParser
 from livestage.transport.rate_limiter import RateLimiter
+from livestage.transport.read_scheduler import ReadScheduler
 from livestage.transport.tls_stream import TlsStream
 
 MAX_QUEUED_BYTES = 256 << 20
@@ -65,7 +66,14 @@ class Connection:
         self._unsent_parts: deque[memoryview] = deque()
         self._is_authenticated = False
         self.is_write_pending = False
-        self._loop.add_reader(self._descriptor, self._run_callback, self._handle_readable)
+        self._poller: asyncio.AbstractEventLoop | ReadScheduler = self._loop
+        self._poller.add_reader(self._descriptor, self._run_callback, self._handle_readable)
+
+    def set_read_scheduler(self, scheduler: ReadScheduler | None) -> None:
+        """With `None`, the event loop reads the connection as soon as it has data."""
+        self._poller.remove_reader(self._descriptor)
+        self._poller = scheduler or self._loop
+        self._poller.add_reader(self._descriptor, self._run_callback, self._handle_readable)
 
     def start_handshake(self) -> None:
         """The dialing side sends the first message."""
@@ -91,7 +99,7 @@ class Connection:
         if self.is_closed:
             return
         self.is_closed = True
-        self._loop.remove_reader(self._descriptor)
+        self._poller.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._owner.bulk_gate.forget_socket(self.socket)
         self.socket.close()
@@ -124,14 +132,14 @@ class Connection:
 
         def read_throttled() -> None:
             if not self.is_closed:
-                self._loop.add_reader(self._descriptor, self._run_callback, self._handle_readable)
+                self._poller.add_reader(self._descriptor, self._run_callback, self._handle_readable)
                 self._read_turn(min(TURN_BYTES, limiter.turn_bytes))
 
-        self._loop.remove_reader(self._descriptor)
+        self._poller.remove_reader(self._descriptor)
         limiter.request_turn(self.channel, read_throttled)
 
     def _read_turn(self, max_bytes: int) -> None:
-        """A short read does not end the turn: after a reset, uvloop reports the socket only once."""
+        """On the event loop, a short read does not end the turn, since uvloop reports a reset only once."""
         owner, total_size = self._owner, 0
         try:
             while total_size < max_bytes and not self.is_closed:
@@ -146,6 +154,8 @@ class Connection:
                     self._handle_record()
                     if self.is_closed:
                         break
+                if size < TLS_RECORD_BYTES and self._poller is not self._loop:
+                    break
         except BlockingIOError:
             pass
         except (OSError, InvalidInputError) as error:

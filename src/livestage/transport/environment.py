@@ -30,6 +30,7 @@ from livestage.protocol.messages import Message
 from livestage.protocol.nodes import TlsConfig
 from livestage.transport.event_log import EventLog, abort_process
 from livestage.transport.network import Network
+from livestage.transport.read_scheduler import ReadScheduler
 
 T = TypeVar("T")
 
@@ -88,6 +89,14 @@ class AsyncioEnvironment:
     def listen(self, address: str, listen_host: str | None = None) -> int:
         """Accept connections at `host:port`, or at `listen_host` and that port. Return the bound port."""
         return self._network.listen(address, listen_host)
+
+    def defer_worker_reads(self) -> None:
+        """Read later connections of workers with a lower priority than all other events."""
+        self._network.read_scheduler = ReadScheduler(self.run_callback)
+
+    def get_backlog_s(self) -> float:
+        scheduler = self._network.read_scheduler
+        return 0.0 if scheduler is None else scheduler.get_backlog_s()
 
     def close(self) -> None:
         """Close all connections. No callback runs afterwards, and lanes skip the work not yet started."""

@@ -100,7 +100,7 @@ _ENCODER = msgspec.msgpack.Encoder()
 COORDINATOR_ONLY_TYPES = frozenset(
     message_type
     for message_type in list_message_types()
-    if message_type in (messages.View, messages.CommitResponse, messages.BatchResponse)
+    if message_type in (messages.View, messages.ViewDelta, messages.CommitResponse, messages.BatchResponse)
     or message_type.__module__ == replication.__name__
 ) - {replication.TermConfirmed}
 """Their fields have no bounds: they carry what the metadata store has, which a coordinator can write."""

@@ -6,6 +6,7 @@ from collections import deque
 from dataclasses import dataclass, field
 from typing import Any
 
+from livestage.protocol.digests import Buffer
 from livestage.protocol.messages import Message
 from livestage.transport import stripes
 from livestage.transport.connection import MAX_QUEUED_BYTES, MAX_QUEUED_FRAMES, Connection
@@ -59,3 +60,5 @@ class ConnectionState:
     connection_id: int = 0
     is_stripe: bool = False
     stripe_set: stripes.StripeSet | None = None
+    last_heartbeat: tuple[Buffer, Message] | None = None
+    """With its envelope. Most heartbeats repeat the previous one, and are not decoded again."""

@@ -19,7 +19,7 @@ from functools import partial
 from typing import Any
 
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Message
+from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Heartbeat, Message
 from livestage.protocol.nodes import TlsConfig
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transport import sockets, stripes
@@ -48,6 +48,7 @@ from livestage.transport.listener import Listener
 from livestage.transport.name_cache import NameCache
 from livestage.transport.permissions import PERMITTED_TYPES
 from livestage.transport.rate_limiter import RateLimiter
+from livestage.transport.read_scheduler import ReadScheduler
 from livestage.transport.tls_stream import TlsStream
 
 MAX_WAITING_AGE_S = 1.0
@@ -104,6 +105,10 @@ class Network:
         self._errors: dict[str, str] = {}
         self._log_times: dict[tuple[str, str], float] = {}
         self._listener: Listener | None = None
+        self.read_scheduler: ReadScheduler | None = None
+        """If set, it reads all connections but those known to be of a coordinator or an operator."""
+        self._last_sent: tuple[Message, EncodedFrame] | None = None
+        """A message without a payload. One that goes to several peers in a row is encoded once."""
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
         self._sweep_timer = self._loop.call_later(
@@ -128,6 +133,8 @@ class Network:
             task.cancel()
         for connection in list(self._states):
             connection.close()
+        if self.read_scheduler is not None:
+            self.read_scheduler.close()
 
     def set_address(self, peer: str, address: str) -> None:
         previous, self._addresses[peer] = self._addresses.get(peer), address
@@ -160,7 +167,7 @@ class Network:
         if self._is_closed or peer in self._revoked_names:
             return
         try:
-            frame = encode_frame(message)
+            frame = self._encode_message(message)
         except InvalidInputError as error:
             self._log_problem("message_too_large", peer, f"{type(message).__name__}: {error}")
             return
@@ -193,6 +200,8 @@ class Network:
                 f"expected the node {link.peer!r}"
             )
         state.identity, state.label, state.issuer = identity, identity.name, certificate["issuer"]
+        if self.read_scheduler is not None and identity.role is not CertificateRole.WORKER:
+            connection.set_read_scheduler(None)
         hello = Hello(
             protocol_version=PROTOCOL_VERSION,
             job_id=self._job_id,
@@ -212,7 +221,12 @@ class Network:
         if state.permitted_types is None:
             self._accept_hello(connection, state, decode_hello(frame))
             return
+        if (last := state.last_heartbeat) is not None and last[0] == frame.envelope and not frame.payload:
+            self._deliver_message(state, last[1])
+            return
         message = decode_message(frame)
+        if type(message) is Heartbeat and len(frame.envelope) <= TLS_RECORD_BYTES:
+            state.last_heartbeat = (frame.envelope, message)
         if type(message) is not Segment:
             self._deliver_message(state, message)
             return
@@ -236,6 +250,13 @@ class Network:
             self._log_problem("connection_refused" if is_refusal else "connection_lost", state.label, error)
         for other in state.stripe_set.connections if state.stripe_set is not None else ():
             other.close()
+
+    def _encode_message(self, message: Message) -> EncodedFrame:
+        if self._last_sent is not None and self._last_sent[0] is message:
+            return self._last_sent[1]
+        frame = encode_frame(message)
+        self._last_sent = None if hasattr(message, "payload") else (message, frame)
+        return frame
 
     def _deliver_message(self, state: ConnectionState, message: Message) -> None:
         assert state.link is not None and state.permitted_types is not None
@@ -451,6 +472,8 @@ class Network:
 
     def _open_connection(self, stream: TlsStream, state: ConnectionState) -> Connection:
         connection = Connection(self, stream, Channel.LIVE if state.link is None else state.link.channel)
+        if self.read_scheduler is not None:
+            connection.set_read_scheduler(self.read_scheduler)
         self._states[connection] = state
         self._unestablished.add(connection)
         return connection

@@ -20,7 +20,15 @@ from livestage.protocol.errors import check_invariant
 from livestage.protocol.hash_seed import get_process_hash_seed
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
 from livestage.protocol.job import JobManifest
-from livestage.protocol.messages import NO_VERSION, Heartbeat, ReadRequest, ReportRevocations, Role, View
+from livestage.protocol.messages import (
+    NO_VERSION,
+    Heartbeat,
+    ReadRequest,
+    ReportRevocations,
+    Role,
+    View,
+    ViewDelta,
+)
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import Revision
 from livestage.protocol.replication import (
@@ -33,6 +41,7 @@ from livestage.protocol.replication import (
 )
 from livestage.protocol.revocations import RevocationList
 from livestage.protocol.timeouts import TIMEOUTS
+from livestage.protocol.view_deltas import apply_delta
 from livestage.protocol.witness import Witness
 from livestage.storage.worker_disk import StageFiles, claim_stage_files, delete_incomplete_files
 from livestage.transfer.pins import create_refusal
@@ -96,6 +105,7 @@ class WorkerMachine:
         self._neighbor_links: Sequence[NeighborLink] = ()
         self._coordinators = CoordinatorList(self._outbox, config.coordinators)
         self._leader: str | None = None
+        self._has_missed_view = False
         self._disk_stage: int | None = None
         self._claim_time = self._broadcast_time = -math.inf
         """When the next claim, and the next heartbeat to all coordinators, are due."""
@@ -133,6 +143,8 @@ class WorkerMachine:
             case MessageReceived(sender, message):
                 if isinstance(message, View):
                     self._handle_view(sender, message)
+                elif isinstance(message, ViewDelta):
+                    self._handle_delta(sender, message)
                 elif isinstance(message, StoreWitness):
                     self._witnesses.store_witness(message.witness, sender if message.is_awaited else None)
                 elif isinstance(message, DiscardWitness):
@@ -198,6 +210,12 @@ class WorkerMachine:
         if announcement.is_heartbeat_requested:
             self._outbox.send(sender, self._create_heartbeat())
 
+    def _handle_delta(self, sender: str, delta: ViewDelta) -> None:
+        if (view := apply_delta(self.view, delta)) is not None:
+            self._handle_view(sender, view)
+        elif self.view is None or (delta.term, delta.base_sequence) > (self.view.term, self.view.sequence):
+            self._has_missed_view = True
+
     def _handle_view(self, sender: str, view: View) -> None:
         old, outbox = self.view, self._outbox
         is_outdated = old is not None and (view.term, view.sequence) <= (old.term, old.sequence)
@@ -213,7 +231,7 @@ class WorkerMachine:
         if view.incarnation != self.incarnation:
             self._send_heartbeat(is_broadcast=False)
             return
-        self.view = view
+        self.view, self._has_missed_view = view, False
         self._revocations.handle_view(view, old)
         if old is None or view.revoked != old.revoked:
             outbox.add_action(actions.SetRevoked(view.revoked))
@@ -345,6 +363,7 @@ class WorkerMachine:
             self._readiness.neighbors.answered_probe,
             self._readiness.neighbors.reached_holders,
             self._dials.results,
+            self._has_missed_view,
         )
         if state != self._reported_state:
             self._reported_state = state
@@ -408,6 +427,7 @@ class WorkerMachine:
             failed_witness_position=self._witnesses.failed_position,
             dial_results=self._dials.results,
             pending_witness_position=self._witnesses.pending_position,
+            has_missed_view=self._has_missed_view,
             coordinator_set_version=self._coordinators.version,
             uptime_s=0.0 if view else max(0.0, self._outbox.now - self._start_time),
         )

@@ -26,6 +26,7 @@ MAX_REPLACED_INCARNATIONS = 8
 BUSY_SAMPLE_COUNT = 5
 MIN_COMPUTE_SHARE = 0.25
 REPEAT_INTERVAL_S_PER_WORKER = 5e-4
+REVIEW_INTERVAL_S_PER_WORKER = 2e-3
 
 
 @dataclass(slots=True, eq=False)
@@ -40,6 +41,8 @@ class WorkerState:
     """The last one from `member.incarnation`."""
     report: Heartbeat | None = None
     """The last one that is also from `member.epoch`."""
+    review_time: float = -math.inf
+    """Until then, a repetition of `heartbeat` counts only for liveness."""
     role_version: int = 0
     """A membership version that has the worker's current role."""
     voted_version: int = NO_VERSION
@@ -128,6 +131,8 @@ class Fleet:
         self._context = context
         self._state = state
         self._common_delay = CommonDelay()
+        self._delay_s = 0.0
+        """Added to each timeout. It includes the time for which this leader has left heartbeats unread."""
         self._rollback_evidence = ("", -math.inf)
         self._heartbeat_interval_s = IDLE_HEARTBEAT_INTERVAL_S
         # Workers report to the previous leader until they have this one's first view.
@@ -219,8 +224,21 @@ class Fleet:
         """Return the interval for work on all workers that no event requires. It grows with the fleet."""
         return max(min_interval_s, min(TIMEOUTS.retry_s, REPEAT_INTERVAL_S_PER_WORKER * len(self.workers)))
 
+    def get_review_interval(self) -> float:
+        """Return for how long the leader may ignore what shows no change. In a small fleet, under a tick."""
+        return min(TIMEOUTS.retry_s, REVIEW_INTERVAL_S_PER_WORKER * len(self.workers))
+
     def count_live_workers(self) -> int:
         return sum(worker.is_live for worker in self.workers.values())
+
+    def handle_repeated_heartbeat(self, sender: str, heartbeat: Heartbeat) -> bool:
+        """Return whether a responsive holder has repeated a recent heartbeat, which has its last view."""
+        worker, now = self.workers.get(sender), self._context.get_time()
+        if worker is None or now >= worker.review_time or not worker.is_responsive:
+            return False
+        if is_repeated := heartbeat is worker.heartbeat or heartbeat == worker.heartbeat:
+            self._record_liveness(worker, now, True, heartbeat.skipped_tick_count)
+        return is_repeated
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat, has_last_view: bool) -> WorkerState | None:
         """Record the heartbeat. Return the worker, unless its incarnation is not the stored one."""
@@ -237,10 +255,8 @@ class Fleet:
             or (heartbeat.term, heartbeat.view_sequence) > (previous.term, previous.view_sequence)
         )
         now = self._context.get_time()
-        is_acknowledgement = has_last_view or has_newer_view
-        gap_s = worker.liveness.record_heartbeat(now, is_acknowledgement, heartbeat.skipped_tick_count)
-        if worker.member.role is Role.HOLDER:
-            self._common_delay.record_gap(sender, gap_s, compute_heartbeat_interval(self._context.job), now)
+        self._record_liveness(worker, now, has_last_view or has_newer_view, heartbeat.skipped_tick_count)
+        worker.review_time = now + self.get_review_interval() * (worker.member.role is Role.HOLDER)
         if heartbeat.epoch == worker.member.epoch:
             self._record_report(worker, heartbeat)
         if heartbeat.counters.corruption_count > (previous.counters.corruption_count if previous else 0):
@@ -270,7 +286,16 @@ class Fleet:
             min_delay_s = 0.0 if is_idle else TIMEOUTS.demotion_s - TIMEOUTS.silence_s
         now = self._context.get_time()
         self._common_delay.update_delay(now, sum(len(stage.holders) for stage in self.stages), min_delay_s)
-        return any([self._update_liveness(worker, now) for worker in self.workers.values() if worker.is_live])  # noqa: C419
+        self._delay_s = self._common_delay.delay_s + self._context.environment.get_backlog_s()
+        limit_time = now - self._delay_s - (TIMEOUTS.lag_s - TIMEOUTS.tick_s) - self._heartbeat_interval_s
+        limit_time = max(limit_time, now - TIMEOUTS.silence_s)
+        suspects = [
+            worker
+            for worker in self.workers.values()
+            if worker.is_live
+            and (worker.liveness.acknowledged_time <= limit_time or not worker.is_responsive)
+        ]
+        return any([self._update_liveness(worker, now) for worker in suspects])  # noqa: C419
 
     def apply_members(self, changed: Iterable[Member], removed: Iterable[str]) -> None:
         """Take over a membership change that the store has applied."""
@@ -375,6 +400,14 @@ class Fleet:
                 worker.liveness.allow_slow_heartbeat(self._context.get_time())
         worker.update_derived_fields()
 
+    def _record_liveness(
+        self, worker: WorkerState, now: float, is_acknowledgement: bool, skipped_count: int
+    ) -> None:
+        gap_s = worker.liveness.record_heartbeat(now, is_acknowledgement, skipped_count)
+        if gap_s > TIMEOUTS.lag_s and worker.member.role is Role.HOLDER:
+            interval_s = compute_heartbeat_interval(self._context.job)
+            self._common_delay.record_gap(worker.member.name, gap_s, interval_s, now)
+
     def _record_report(self, worker: WorkerState, heartbeat: Heartbeat) -> None:
         is_new_step = worker.report is None or heartbeat.durable_version > worker.report.durable_version
         if is_new_step and worker.member.role is Role.HOLDER:
@@ -424,9 +457,7 @@ class Fleet:
 
     def _update_liveness(self, worker: WorkerState, now: float) -> bool:
         old_phase = worker.liveness.phase
-        worker.liveness.update_phase(
-            now, worker.is_member, self._heartbeat_interval_s, self._common_delay.delay_s
-        )
+        worker.liveness.update_phase(now, worker.is_member, self._heartbeat_interval_s, self._delay_s)
         if worker.liveness.phase is not old_phase:
             if old_phase is LivenessPhase.SILENT:
                 worker.live_time = now

@@ -22,17 +22,17 @@ class LivenessPhase(enum.IntEnum):
 
 
 class Liveness:
-    __slots__ = ("_acknowledged_time", "_heard_time", "_longest_gap_s", "phase")
+    __slots__ = ("_heard_time", "_longest_gap_s", "acknowledged_time", "phase")
 
     def __init__(self, heard_time: float, is_live: bool) -> None:
         self.phase = LivenessPhase.RESPONSIVE if is_live else LivenessPhase.SILENT
-        self._heard_time = self._acknowledged_time = heard_time
+        self._heard_time = self.acknowledged_time = heard_time
         self._longest_gap_s = TIMEOUTS.lag_s
 
     def get_silent_s(self, now: float) -> float:
         """A worker that is heard but acknowledges no view is silent too."""
         is_silent = self.phase is LivenessPhase.SILENT
-        return now - (min(self._heard_time, self._acknowledged_time) if is_silent else self._heard_time)
+        return now - (min(self._heard_time, self.acknowledged_time) if is_silent else self._heard_time)
 
     def record_heartbeat(self, now: float, is_acknowledgement: bool, skipped_count: int) -> float:
         """Return the time since the previous heartbeat, without the ticks that the worker has skipped."""
@@ -40,7 +40,7 @@ class Liveness:
         decay = _GAP_DECAY ** (1 + skipped_count)
         self._longest_gap_s = max(min(gap_s, TIMEOUTS.retry_s), self._longest_gap_s * decay)
         if is_acknowledgement:
-            self._acknowledged_time = now
+            self.acknowledged_time = now
         return gap_s
 
     def allow_slow_heartbeat(self, now: float) -> None:
@@ -53,7 +53,7 @@ class Liveness:
         silent_s = now - self._heard_time
         timeout_s = TIMEOUTS.silence_s if is_member else TIMEOUTS.demotion_s
         lag_s = TIMEOUTS.lag_s * max(1.0, self._longest_gap_s / TIMEOUTS.tick_s)
-        if silent_s >= timeout_s or now - self._acknowledged_time >= TIMEOUTS.demotion_s:
+        if silent_s >= timeout_s or now - self.acknowledged_time >= TIMEOUTS.demotion_s:
             self.phase = LivenessPhase.SILENT
         elif is_member and silent_s >= lag_s + (interval_s - TIMEOUTS.tick_s):
             self.phase = LivenessPhase.UNRESPONSIVE

@@ -143,15 +143,20 @@ class Leader:
         self.phase = TermPhase.STOPPED
         self.writer.stop()
 
+    def handle_repeat(self, sender: str, heartbeat: Heartbeat) -> bool:
+        """Return true if `heartbeat` shows only that `sender` is live. Its report then counts as lost."""
+        has_last_view = self._views.sender.has_last_view(sender, heartbeat)
+        return has_last_view and self.fleet.handle_repeated_heartbeat(sender, heartbeat)
+
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
-        has_last_view = self._views.has_last_view(sender, heartbeat)
+        has_last_view = self._views.sender.has_last_view(sender, heartbeat)
         worker = self.fleet.handle_heartbeat(sender, heartbeat, has_last_view)
         if worker is None:
             if sender in self.fleet.registrations:
                 self._request_pass()
             return
         if not has_last_view or heartbeat.is_lease_requested:
-            self._views.repeat_view(sender)
+            self._views.sender.repeat_view(sender, heartbeat.has_missed_view and not has_last_view)
         member = worker.member
         self.migrations.record_progress(worker)
         is_promotable = member.role is Role.LEARNER and worker.version >= self.state.progress.retention_floor

@@ -1,7 +1,7 @@
 """Sends each worker the part of the stored state that concerns it, whenever that part changes."""
 
-import math
 from collections.abc import Iterable
+from functools import cache
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -19,13 +19,13 @@ from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.leader.slow_steps import is_step_slow, list_restarting_holders
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
+from livestage.coordinator.leader.view_sender import OwnFields, ViewSender
 from livestage.coordinator.schema import StoredState
-from livestage.protocol.messages import NO_VERSION, Heartbeat, Peer, ReadinessProbe, Role, View
+from livestage.protocol.messages import NO_VERSION, Peer, ReadinessProbe, Role, View
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import Rollback, StepSpec
 from livestage.protocol.revocations import sign_revocations
 from livestage.protocol.shards import StepAssignment
-from livestage.protocol.timeouts import TIMEOUTS
 
 
 class _StageView(NamedTuple):
@@ -103,20 +103,7 @@ class Views:
         self._job_view: object = None
         self._fleet_view: object = None
         """What concerns workers without a stage too."""
-        self._sent_views: dict[str, tuple[View, float]] = {}
-        """With the time at which each was last sent."""
-
-    def has_last_view(self, name: str, heartbeat: Heartbeat) -> bool:
-        view = self._sent_views[name][0] if name in self._sent_views else None
-        return view is not None and (heartbeat.term, heartbeat.view_sequence) == (view.term, view.sequence)
-
-    def repeat_view(self, name: str) -> None:
-        """After sending views to a large fleet, the leader reads many heartbeats that precede them."""
-        now, interval_s = self._context.get_time(), self._fleet.get_repeat_interval(TIMEOUTS.tick_s)
-        if name in self._sent_views and now - self._sent_views[name][1] >= interval_s:
-            view = self._sent_views[name][0]
-            self._sent_views[name] = (view, now)
-            self._context.environment.send(name, view)
+        self.sender = ViewSender(context, fleet)
 
     def publish_steps(self) -> None:
         """Send views if the head, floor, generation, runnable steps or revocations changed."""
@@ -158,12 +145,17 @@ class Views:
                 self._step_assignments[index] = self._assignments.get_step_assignments(index)
                 names |= {worker.member.name: None for worker in stage.holders + stage.learners}
         self._job_view, self._fleet_view = job_view, fleet_view
-        self._sequence += bool(names)
+        if not names:
+            return
+        self._sequence += 1
+        create_shared_view = cache(self._create_shared_view)
         for name in names:
-            if name in fleet.workers and not _is_retiring_with_state(fleet.workers[name]):
-                self._send_view(fleet.workers[name])
+            if (worker := fleet.workers.get(name)) is not None and not _is_retiring_with_state(worker):
+                own_stage = worker.member.stage if worker.is_member else None
+                shared_view = create_shared_view(own_stage, worker.member.role)
+                self.sender.send_view(worker, shared_view, self._create_own_fields(worker, own_stage))
             else:
-                self._sent_views.pop(name, None)
+                self.sender.discard_view(name)
 
     def _create_stage_view(self, index: int, stage: StageWorkers, recent_head: int) -> _StageView:
         floor = self._state.progress.retention_floor
@@ -188,22 +180,35 @@ class Views:
             _find_drain_deadline(stage),
         )
 
-    def _send_view(self, worker: WorkerState) -> None:
-        state, member, empty = self._state, worker.member, _StageView()
-        stage = member.stage if worker.is_member else None
+    def _create_own_fields(self, worker: WorkerState, stage: int | None) -> OwnFields:
+        member, own = worker.member, None if stage is None else self._stages.get(stage)
+        return {
+            "recipient": member.name,
+            "incarnation": member.incarnation,
+            "role": member.role,
+            "epoch": member.epoch,
+            "should_restart_call": own is not None and member.name in own.restarting_holders,
+            "is_copy_deferred": own is not None and member.name in own.deferred_learners,
+            "dial_targets": self._reachability.targets.get(member.name, ()),
+        }
+
+    def _create_shared_view(self, stage: int | None, role: Role) -> View:
+        """Return the view of all workers with `stage` and `role`, without their own fields."""
+        state, empty = self._state, _StageView()
         upstream, own, downstream = (
             empty if stage is None else self._stages.get(stage + offset, empty) for offset in (-1, 0, 1)
         )
-        view = View(
+        return View(
             term=state.term,
             sequence=self._sequence,
             leader=self._context.name,
-            recipient=member.name,
+            leader_incarnation=self._context.incarnation,
+            recipient="",
             membership_version=state.membership_version,
-            incarnation=member.incarnation,
-            role=member.role,
+            incarnation=0,
+            role=role,
             stage=stage,
-            epoch=member.epoch,
+            epoch=0,
             generation=state.generation,
             head=state.head,
             head_commit=state.commits[state.head].get_stage_commit(stage)
@@ -212,7 +217,7 @@ class Views:
             pending=() if stage is None else self._specs,
             retention_floor=state.progress.retention_floor,
             learner_floor=NO_VERSION if stage is None else self._learner_floors[stage],
-            is_urgent=own.is_short_of_holders and member.role is Role.LEARNER,
+            is_urgent=own.is_short_of_holders and role is Role.LEARNER,
             upstream=upstream.sources,
             members=own.peers,
             downstream=downstream.sources,
@@ -229,14 +234,8 @@ class Views:
             rollback=None if stage is None else self._rollback,
             is_step_slow=own.is_step_slow,
             probe=own.probe,
-            should_restart_call=member.name in own.restarting_holders,
-            is_step_deferred=own.is_step_deferred and member.role is Role.HOLDER,
-            is_copy_deferred=member.name in own.deferred_learners,
-            dial_targets=self._reachability.targets.get(member.name, ()),
+            is_step_deferred=own.is_step_deferred and role is Role.HOLDER,
             has_learner_priority=stage in self._priority_stages,
             drain_time_left_s=own.drain_deadline
             and own.drain_deadline - self._context.environment.get_unix_time(),
         )
-        self._sent_views[member.name] = (view, self._context.get_time() if worker.is_live else -math.inf)
-        if worker.is_live:
-            self._context.environment.send(member.name, view)
