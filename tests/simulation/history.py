@@ -13,7 +13,6 @@ from livestage.protocol.records import BatchRecord, CommitRecord
 from tests.simulation.scheduler import Scheduler, Violation
 from tests.simulation.store import VirtualStore
 
-_decode_members = msgspec.msgpack.Decoder(tuple[Member, ...]).decode
 _decode_commit = msgspec.msgpack.Decoder(CommitRecord).decode
 _decode_progress = msgspec.msgpack.Decoder(schema.Progress).decode
 _decode_batch = msgspec.msgpack.Decoder(BatchRecord).decode
@@ -47,6 +46,7 @@ class History:
         self.coordinator_set: CoordinatorSet | None = None
         self.coordinator_listeners: list[Callable[[CoordinatorSet], None]] = []
         self._scheduler = scheduler
+        self._membership_values: dict[str, bytes] = {}
         self._holders: dict[int, list[str]] = {}
         store.on_apply = self._record_transaction
 
@@ -110,8 +110,9 @@ class History:
             self.coordinator_set = coordinator_set
         if schema.PROGRESS_KEY in puts:
             self.retention_floor = _decode_progress(puts[schema.PROGRESS_KEY]).retention_floor
-        if schema.MEMBERSHIP_KEY in puts:
-            self._record_membership(_decode_members(puts[schema.MEMBERSHIP_KEY]))
+        if keys := puts.keys() & {schema.MEMBERSHIP_KEY, schema.MEMBERSHIP_DELTA_KEY}:
+            self._membership_values |= {key: puts[key] for key in keys}
+            self._record_membership(schema.decode_members(self._membership_values))
 
     def _record_batch(self, record: BatchRecord) -> None:
         for listener in self.batch_listeners:

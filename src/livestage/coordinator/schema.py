@@ -29,8 +29,8 @@ T = TypeVar("T")
 
 STORE_FORMAT_VERSION = 4
 """Version 1 had no copies on the coordinators, and no more of the lineage than its term and index.
-Version 2's lineage had no acknowledged position and no abandoned terms. Version 3 had no cursors and no
-origins. Each earlier value is valid in this version."""
+Version 2's lineage had no acknowledged position and no abandoned terms. Version 3 had no cursors, no
+origins and no membership delta. Each earlier value is valid in this version."""
 
 GUARD_PREFIX = "guard/"
 TERM_KEY = "guard/term"
@@ -59,6 +59,7 @@ ACKNOWLEDGED_KEYS = frozenset({TAIL_KEY, HEAD_KEY, SETTINGS_VERSION_KEY})
 
 DATA_PREFIX = "data/"
 MEMBERSHIP_KEY = "data/membership"
+MEMBERSHIP_DELTA_KEY = "data/membership_delta"
 SETTINGS_KEY = "data/settings"
 PROGRESS_KEY = "data/progress"
 BATCH_PREFIX = "data/batch/"
@@ -144,6 +145,13 @@ class Settings(Struct, frozen=True):
         return 0 if self.rollback is None or self.rollback.is_cancelled else self.rollback.last_skipped_step
 
 
+class _MembershipDelta(Struct, frozen=True):
+    """All differences of the membership from the value of `MEMBERSHIP_KEY`."""
+
+    changed: tuple[Member, ...] = ()
+    removed: tuple[str, ...] = ()
+
+
 class _StoredProducer(BatchRecord, frozen=True):
     """The value of a producer's key. The cursor shares it, since a transaction has few operations."""
 
@@ -205,10 +213,36 @@ def get_step_key(prefix: str, step: int) -> str:
     return f"{prefix}{step:012d}"
 
 
+def encode_members(
+    base: tuple[Member, ...], members: tuple[Member, ...]
+) -> tuple[dict[str, bytes], tuple[Member, ...]]:
+    """Return the puts that store `members` if `MEMBERSHIP_KEY` has `base`, and that key's members afterwards.
+
+    It is rewritten once the delta exceeds the square root of its size, which about minimizes the bytes.
+    """
+    previous = {member.name: member for member in base}
+    changed = tuple(member for member in members if previous.pop(member.name, None) != member)
+    if (len(changed) + len(previous)) ** 2 <= len(base):
+        return {MEMBERSHIP_DELTA_KEY: encode_value(_MembershipDelta(changed, tuple(previous)))}, base
+    puts = {MEMBERSHIP_KEY: encode_value(members), MEMBERSHIP_DELTA_KEY: encode_value(_MembershipDelta())}
+    return puts, members
+
+
+def decode_members(values: dict[str, bytes]) -> tuple[Member, ...]:
+    return _apply_membership_delta(values.get(MEMBERSHIP_KEY), values.get(MEMBERSHIP_DELTA_KEY))
+
+
 @functools.lru_cache(maxsize=1)
-def _decode_members(value: bytes | None) -> tuple[Member, ...]:
+def _decode_base_members(value: bytes | None) -> tuple[Member, ...]:
     """The largest value, which most transactions leave unchanged."""
     return () if value is None else msgspec.msgpack.decode(value, type=tuple[Member, ...])
+
+
+@functools.lru_cache(maxsize=1)
+def _apply_membership_delta(base_value: bytes | None, value: bytes | None) -> tuple[Member, ...]:
+    delta = _MembershipDelta() if value is None else msgspec.msgpack.decode(value, type=_MembershipDelta)
+    members = {member.name: member for member in _decode_base_members(base_value) + delta.changed}
+    return tuple(member for name, member in members.items() if name not in delta.removed)
 
 
 def _decode_prefix(values: dict[str, bytes], prefix: str, value_type: type[T]) -> list[T]:
@@ -224,13 +258,15 @@ class StoredState:
     """What the metadata store holds. The leader changes it only after a transaction has applied.
 
     Each field has one writer: `TransactionWriter` for `counters`, `add_settings` for `settings`, `Leader`
-    for `members` and `progress`, `Sequencer` for the records and the inherited values, and `TicketIssuer`
+    for the members and `progress`, `Sequencer` for the records and the inherited values, and `TicketIssuer`
     for `ticket_gaps`.
     """
 
     leadership: Leadership
     counters: dict[str, int]
     members: tuple[Member, ...]
+    base_members: tuple[Member, ...]
+    """Those under `MEMBERSHIP_KEY`."""
     settings: Settings
     progress: Progress
     batches: dict[int, BatchRecord]
@@ -252,7 +288,8 @@ class StoredState:
         return cls(
             leadership=decode_leadership(values),
             counters={key: decode_value(values, key, int, 0) for key in COUNTER_KEYS},
-            members=_decode_members(values.get(MEMBERSHIP_KEY)),
+            members=decode_members(values),
+            base_members=_decode_base_members(values.get(MEMBERSHIP_KEY)),
             settings=decode_value(values, SETTINGS_KEY, Settings, Settings()),
             progress=decode_value(values, PROGRESS_KEY, Progress, Progress()),
             batches={batch.step: batch for batch in _decode_prefix(values, BATCH_PREFIX, BatchRecord)},

@@ -7,7 +7,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 
 IDLE_HEARTBEAT_INTERVAL_S = 3 * TIMEOUTS.tick_s
 """The interval at which an unchanged heartbeat is repeated while no step is pending."""
-_MAX_HEARTBEATS_PER_TICK = 320
+_MAX_HEARTBEATS_PER_TICK = 120
 
 
 def compute_heartbeat_interval(job: JobConfig) -> float:

@@ -21,7 +21,7 @@ from livestage.protocol.text import format_duration
 from livestage.protocol.timeouts import TIMEOUTS
 
 MIN_INTERVAL_S = 0.25
-INTERVAL_S_PER_WORKER = 0.002
+INTERVAL_S_PER_WORKER = 0.005
 """Bounds the share of the CPU that the statuses take."""
 MIN_STALL_S = 1.0
 STEP_TIME_SAMPLE_COUNT = 9

@@ -51,6 +51,8 @@ class Effectiveness:
         """The step, and for how long the holder could have voted for it."""
         self._decided_generations: dict[int, int] = {}
         """By stage, the generation in which a holder was last outvoted."""
+        self._elapsed_s = 0.0
+        """Between the last two calls of `handle_tick`."""
         self._is_tie_lasting = False
         self._blocked_head = state.head
         self._no_copy_time = context.get_time()
@@ -84,7 +86,8 @@ class Effectiveness:
         self._late_holders.handle_commit(self._state.head, waits_s, self._clock.step_time_s or 0.0, now)
         self._no_copy_time, self.tied_holders, self._is_tie_lasting = now, {}, False
 
-    def handle_tick(self, halt: Halt | None) -> None:
+    def handle_tick(self, halt: Halt | None, elapsed_s: float) -> None:
+        self._elapsed_s = elapsed_s
         now, counted = self._context.get_time(), self._committer.get_counted_votes()
         is_overdue = (self._clock.get_running_s(now) or 0.0) > self._health.get_stuck_timeout()
         self._record_ties(counted)
@@ -170,7 +173,7 @@ class Effectiveness:
             if has_votes:  # The batch is not the cause.
                 self._owed_votes[name] = (step, self._health.get_stuck_timeout())
         elif (is_awaited and could_vote) or (is_blocking and not self._is_ready(worker)):
-            self._owed_votes[name] = (step, owed_s + TIMEOUTS.tick_s)
+            self._owed_votes[name] = (step, owed_s + self._elapsed_s)
 
     def _lacks_votes(self, stage: int, counted: StepVotes) -> bool:
         has_quorum = self._fleet.is_quorum(counted[stage]) and stage not in self.tied_holders

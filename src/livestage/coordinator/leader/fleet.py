@@ -4,6 +4,7 @@ Handling a heartbeat or a vote takes constant time.
 """
 
 import math
+import operator
 import statistics
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -27,6 +28,21 @@ BUSY_SAMPLE_COUNT = 5
 MIN_COMPUTE_SHARE = 0.25
 REPEAT_INTERVAL_S_PER_WORKER = 5e-4
 REVIEW_INTERVAL_S_PER_WORKER = 2e-3
+
+_get_urgent_fields = operator.attrgetter(
+    "epoch",
+    "refusal",
+    "failure",
+    "disk_error",
+    "is_disk_stalled",
+    "is_waiting_for_input",
+    "has_reached_neighbors",
+    "slow_step",
+    "hung_step",
+    "unavailable_step",
+    "dial_results",
+)
+"""The leader acts on these fields of a heartbeat within a tick, and on others within a review interval."""
 
 
 @dataclass(slots=True, eq=False)
@@ -124,6 +140,8 @@ class Fleet:
         self.stages: list[StageWorkers] = []
         self.registrations: dict[str, Heartbeat] = {}
         """Incarnations that wait to be stored."""
+        self.change_count = 0
+        """Counts the changes of the membership, of liveness, and of the urgent fields of heartbeats."""
         self.has_hosts_for_quorums = False
         """If false, each worker counts as a server."""
         self._has_one_host_stage = False
@@ -250,6 +268,7 @@ class Fleet:
             self._add_registration(sender, heartbeat, worker)
             return None
         previous, worker.heartbeat = worker.heartbeat, heartbeat
+        self.change_count += previous is None or _get_urgent_fields(previous) != _get_urgent_fields(heartbeat)
         has_newer_view = heartbeat.term == self._state.term and (
             previous is None
             or (heartbeat.term, heartbeat.view_sequence) > (previous.term, previous.view_sequence)
@@ -299,6 +318,7 @@ class Fleet:
 
     def apply_members(self, changed: Iterable[Member], removed: Iterable[str]) -> None:
         """Take over a membership change that the store has applied."""
+        self.change_count += 1
         for name in removed:
             del self.workers[name]
         for member in changed:
@@ -459,6 +479,7 @@ class Fleet:
         old_phase = worker.liveness.phase
         worker.liveness.update_phase(now, worker.is_member, self._heartbeat_interval_s, self._delay_s)
         if worker.liveness.phase is not old_phase:
+            self.change_count += 1
             if old_phase is LivenessPhase.SILENT:
                 worker.live_time = now
             worker.update_derived_fields()

@@ -34,6 +34,9 @@ from livestage.protocol.timeouts import TIMEOUTS
 
 PASS_COST_PER_WORKER_S = 1e-4
 """Requested passes are this far apart for each worker, which bounds their share of the CPU."""
+STEADY_INTERVAL_S_PER_WORKER = 0.01
+MAX_PASS_INTERVAL_S = TIMEOUTS.trend_s / 2
+"""While no worker is changing its role and steps commit, a pass can only find a lasting improvement."""
 
 
 class MembershipChange(NamedTuple):
@@ -74,7 +77,7 @@ class Membership:
         self._faulty_steps: dict[str, int] = {}
         self._forecast: DrainForecast | None = None
         self.drain_probes = DrainProbes(context, fleet)
-        self._is_pass_requested = False
+        self._is_pass_requested = self._is_steady = False
         self._pass_head = state.head
         self._pass_time, self._placement_time = -math.inf, context.get_time()
         self._exchange_time = context.get_time()
@@ -101,6 +104,9 @@ class Membership:
             self._is_pass_requested or self._fleet.registrations or self._edits or self._faulty_steps
         )
         interval_s = self._fleet.get_repeat_interval(TIMEOUTS.lag_s)
+        if self._is_steady and not (self._effectiveness.problems or self._effectiveness.is_step_blocked()):
+            steady_s = min(MAX_PASS_INTERVAL_S, STEADY_INTERVAL_S_PER_WORKER * len(self._fleet.workers))
+            interval_s = max(interval_s, steady_s)
         if is_requested:
             interval_s = PASS_COST_PER_WORKER_S * len(self._fleet.workers)
         return max(0.0, self._pass_time + interval_s - self._context.get_time())
@@ -182,6 +188,7 @@ class Membership:
         members = tuple(server.member for server in roster.servers.values())
         changed = [m for m in members if m.name not in workers or workers[m.name].member is not m]
         removed = [name for name in workers if name not in roster.servers]
+        self._is_steady = self._is_roster_steady(roster) and not (changed or removed)
         if not (changed or removed or self._edits):
             return None
         return MembershipChange(
@@ -203,6 +210,17 @@ class Membership:
                 self._context.report_incident(
                     "quarantine", f"{member.name} computed a wrong result for step {step}"
                 )
+
+    def _is_roster_steady(self, roster: Roster) -> bool:
+        """Return whether no rule waits for a copy, a departure or a short timeout."""
+        if not roster.head or roster.departure_requests or self._pass_time < self._settled_time:
+            return False
+        return all(
+            all(worker.is_live and worker.member.drain is None for worker in stage.holders)
+            and not any(worker.is_live for worker in stage.learners)
+            and not any(worker.member.is_retiring for worker in stage.former_members)
+            for stage in self._fleet.stages
+        )
 
     def _apply_reports(self, roster: Roster) -> None:
         """Start the drains that SIGTERM or a faulty vote asks for, and end failed migrations."""

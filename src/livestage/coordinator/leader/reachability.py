@@ -26,6 +26,7 @@ class Reachability:
         self._failure_times: dict[str, float] = {}
         """Since when all dials of a worker have failed."""
         self._update_time = context.get_time()
+        self._basis: object = None
 
     def is_undialable(self, name: str) -> bool:
         failure_time = self._failure_times.get(name)
@@ -37,8 +38,10 @@ class Reachability:
     def update_targets(self, probed_stages: Collection[int]) -> list[str]:
         """Return the workers whose targets have changed."""
         now = self._context.get_time()
-        if now < self._update_time:
+        basis = (self._fleet.change_count, probed_stages)
+        if now < self._update_time or basis == self._basis:
             return []
+        self._basis = basis
         self._update_time = now + self._fleet.get_repeat_interval(TIMEOUTS.lag_s)
         ring = [w for w in self._fleet.workers.values() if w.is_live and w.member.role is not Role.RELEASED]
         ring.sort(key=lambda worker: zlib.crc32(worker.member.name.encode()))  # Names are often by site.

@@ -130,6 +130,7 @@ class Leader:
         self._write_time = context.get_time()
         self._startable_time = math.inf
         self._missed_deadlines: set[str] = set()
+        self._reviewed_change_count = self._unreviewed_tick_count = 0
 
     def start(self) -> None:
         self._replica.add_records(self.state.commits.values())
@@ -193,15 +194,28 @@ class Leader:
         if self.fleet.update_liveness(self.clock.was_recently_idle(self.context.get_time())):
             self.membership.request_pass()
         self.sequencer.handle_tick()
+        self.migrations.handle_tick()
+        self._unreviewed_tick_count += 1
+        elapsed_s = self._unreviewed_tick_count * TIMEOUTS.tick_s
+        has_changed = self.fleet.change_count != self._reviewed_change_count
+        if has_changed or elapsed_s >= self.fleet.get_review_interval():
+            self._reviewed_change_count, self._unreviewed_tick_count = self.fleet.change_count, 0
+            self._review_fleet(elapsed_s)
+        else:
+            self._publish_steps()
+        self.writer.request_write()
+
+    def _review_fleet(self, elapsed_s: float) -> None:
+        """Do the periodic work that reads every worker."""
+        step_time_s = self.clock.step_time_s or 0.0
         self._apply_vote_checks(
             self.committer.handle_tick(
                 self.clock.step_latency_s or 0.0, self._effectiveness.is_copy_awaited()
             )
         )
-        self.migrations.handle_tick()
         self.throttle.handle_tick(self.state.head)
         halt = self.health.handle_tick(self._get_batch(self.state.head + 1) is not None)
-        self._effectiveness.handle_tick(halt)
+        self._effectiveness.handle_tick(halt, elapsed_s)
         self._reruns.handle_tick()
         self.compute_upgrade.handle_tick()
         self.revisions.handle_tick()
@@ -210,7 +224,6 @@ class Leader:
         self._report_missed_deadlines()
         self._add_runnable_steps()
         self._views.publish_members(self.reachability.update_targets(self.migrations.list_idle_stages()))
-        self.writer.request_write()
 
     def list_slow_stages(self) -> tuple[int, ...]:
         """Return the stages in which every holder of a shard still runs model code of an overdue step."""
@@ -342,7 +355,9 @@ class Leader:
             return False
         if change.changed or change.removed:
             draft.counters[schema.MEMBERSHIP_VERSION_KEY] = self.state.membership_version + 1
-            draft.puts[schema.MEMBERSHIP_KEY] = encode_value(change.members)
+            puts, base_members = schema.encode_members(self.state.base_members, change.members)
+            draft.puts |= puts
+            draft.on_applied.append(partial(setattr, self.state, "base_members", base_members))
         # An edit has added its reply, which must see the new membership.
         draft.on_applied.insert(0, partial(self._handle_membership_change, change))
         return True

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from livestage.coordinator.schema import decode_members
 from livestage.protocol.digests import compute_stream_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Role
@@ -16,18 +17,6 @@ from livestage.storage.log_format import LOG_DIRECTORY
 from livestage.storage.log_reader import LogReader
 from livestage.storage.store_copy_file import read_store_copy
 from livestage.testbed.checking.history import StoredCheckpoint, StoredMembership, StoredRecord, WorkerDisk
-
-
-class _Member(msgspec.Struct, array_like=True):
-    """The leading fields of an item of the stored membership."""
-
-    name: str
-    address: str
-    zone: str
-    is_permanent: bool
-    incarnation: int
-    role: Role
-    stage: int | None
 
 
 def inspect_worker_disk(node: str, data_directory: Path, time_s: float) -> WorkerDisk:
@@ -76,7 +65,7 @@ def inspect_membership(data_directory: Path) -> StoredMembership:
         return StoredMembership(version=0, stages={})
     stages = {
         member.name: member.stage
-        for member in msgspec.msgpack.decode(values["data/membership"], type=list[_Member])
+        for member in decode_members(values)
         if member.role in (Role.HOLDER, Role.LEARNER) and member.stage is not None
     }
     version = msgspec.msgpack.decode(values["guard/membership_version"], type=int)
