@@ -6,6 +6,7 @@ after a view lists a step. A step's *overhead* is its time from submission to co
 
 import asyncio
 import contextlib
+import gc
 import math
 import multiprocessing
 import os
@@ -44,6 +45,8 @@ STATE_BYTES = 990_000_000
 """As in the reference job. It determines the number of slices, and so the size of a vote."""
 WARM_UP_STEP_COUNT = 3
 CRASH_STEP_COUNT = 4
+START_INTERVAL_S = 0.03
+"""Between two workers of a process, whose TLS handshakes would otherwise exceed their timeout."""
 TIMEOUT_S = 120.0
 DIGEST = compute_digest(b"")
 
@@ -82,7 +85,7 @@ class SyntheticWorker:
         self._view: View | None = None
         self._listed_step = self._finished_step = 0
         self._heartbeat_interval_s = compute_heartbeat_interval(manifest.config)
-        self._broadcast_time, self._heartbeat_time, self._vote_time = 0.0, 0.0, math.inf
+        self._broadcast_time, self._vote_time = 0.0, math.inf
         self._heartbeat = Heartbeat(
             incarnation=1,
             address=config.address,
@@ -116,18 +119,17 @@ class SyntheticWorker:
         environment.listen(self._config.address)
         for coordinator in self._config.coordinators:
             environment.set_address(coordinator.name, coordinator.address)
-        environment.call_later(environment.random.uniform(0, TIMEOUTS.demotion_s), self._handle_tick)
+        environment.call_later(environment.random.uniform(0, TIMEOUTS.silence_s), self._handle_tick)
 
     def _handle_tick(self) -> None:
+        """It skips the ticks without a heartbeat, so that thousands of workers fit on a few cores."""
         now = self._environment.get_time()
-        self._environment.call_later(TIMEOUTS.tick_s, self._handle_tick)
+        self._environment.call_later(self._heartbeat_interval_s, self._handle_tick)
         if self._view is None or now >= self._broadcast_time:
-            self._broadcast_time = now + TIMEOUTS.silence_s - TIMEOUTS.tick_s / 2
-            self._heartbeat_time = now
+            self._broadcast_time = now + TIMEOUTS.silence_s - self._heartbeat_interval_s / 2
             for coordinator in self._config.coordinators:
                 self._environment.send(coordinator.name, self._heartbeat)
-        elif now - self._heartbeat_time >= self._heartbeat_interval_s - TIMEOUTS.tick_s / 2:
-            self._heartbeat_time = now
+        else:
             self._environment.send(self._view.leader, self._heartbeat)
         if now >= self._vote_time:
             self._send_vote()
@@ -135,8 +137,11 @@ class SyntheticWorker:
     def _handle_message(self, sender: str, message: Message) -> None:
         if isinstance(message, View):
             self._handle_view(message)
-        elif isinstance(message, ViewDelta) and (view := apply_delta(self._view, message)) is not None:
-            self._handle_view(view)
+        elif isinstance(message, ViewDelta):
+            if (view := apply_delta(self._view, message)) is None:
+                self._heartbeat = replace(self._heartbeat, has_missed_view=True)
+            else:
+                self._handle_view(view)
         elif isinstance(message, StoreWitness) and message.witness > self._heartbeat.witness:
             self._heartbeat = replace(self._heartbeat, witness=message.witness)
             if message.is_awaited:
@@ -150,6 +155,7 @@ class SyntheticWorker:
         self._heartbeat = replace(
             self._heartbeat,
             term=view.term,
+            has_missed_view=False,
             view_sequence=view.sequence,
             membership_version=view.membership_version,
             epoch=view.epoch,
@@ -186,6 +192,8 @@ def run_workers(config_paths: list[Path], manifest: JobManifest) -> None:
         configs = [load_config(path, WorkerConfig) for path in config_paths]
         for worker in [SyntheticWorker(config, manifest, log_stream) for config in configs]:
             worker.start()
+            await asyncio.sleep(START_INTERVAL_S)
+        gc.disable()  # A collection would pause hundreds of workers at once.
         await asyncio.Future()
 
     with open(os.devnull, "w") as log_stream:
@@ -217,7 +225,7 @@ def measure_overheads(cluster: LocalCluster, workload: Workload, step_count: int
 
 
 def print_figures(cluster: LocalCluster, workload: Workload, step_count: int) -> None:
-    cluster.wait_for_status(lambda status: all(stage.holders for stage in status.stages), TIMEOUT_S)
+    cluster.wait_for_status(lambda status: all(len(stage.holders) == status.configured_holders for stage in status.stages), TIMEOUT_S)
     measure_overheads(cluster, workload, WARM_UP_STEP_COUNT)
     leader, before, start_time = cluster.get_leader(), cluster.read_usage(), time.monotonic()
     print(f"{leader} leads, with process id {cluster.get_pid(leader)}", flush=True)

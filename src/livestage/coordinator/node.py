@@ -535,6 +535,8 @@ class Node:
     def _find_fleet_obstacle(self) -> Obstacle | None:
         if self.leader is None or (fleet := self.leader.fleet).registrations or fleet.get_rollback_evidence():
             return None  # The count is incomplete.
+        if self._context.environment.get_backlog_s() > TIMEOUTS.tick_s:
+            return None  # A follower has less to read, and would be as slow as a leader.
         own_count, peer_count = fleet.count_live_workers(), self.peers.get_highest_worker_count()
         if not (2 * own_count < peer_count or (own_count < peer_count and fleet.get_short_stages())):
             return None

@@ -108,7 +108,7 @@ class WorkerMachine:
         self._has_missed_view = False
         self._disk_stage: int | None = None
         self._claim_time = self._broadcast_time = -math.inf
-        """When the next claim, and the next heartbeat to all coordinators, are due."""
+        """When the next claim is due, and when the last heartbeat went to all coordinators."""
         self._reported_state: object = None
         self._heartbeat_interval_s = compute_heartbeat_interval(manifest.config)
         self._periodic_heartbeat: tuple[Heartbeat | None, float] = (None, -math.inf)
@@ -318,9 +318,9 @@ class WorkerMachine:
             self._spare_disk.handle_tick()
         if self.phase is not WorkerPhase.IDLE or not self._spare_disk.is_probe_requested:
             self._dials.start_due_dials()  # So a spare that reaches a stage also has a working disk.
-        is_broadcast = self._outbox.now >= self._broadcast_time or self.view is None
-        if is_broadcast:
-            self._broadcast_time = self._outbox.now + TIMEOUTS.silence_s - TIMEOUTS.tick_s / 2
+        interval_s = self._heartbeat_interval_s if self.view is None else TIMEOUTS.silence_s
+        if is_broadcast := self._outbox.now - self._broadcast_time >= interval_s - TIMEOUTS.tick_s / 2:
+            self._broadcast_time = self._outbox.now
         if is_broadcast or self.phase is not WorkerPhase.IDLE or self.drain_deadline is not None:
             heartbeat = self._create_heartbeat()
             if is_broadcast or self._is_heartbeat_due(heartbeat):
