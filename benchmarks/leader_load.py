@@ -225,7 +225,10 @@ def measure_overheads(cluster: LocalCluster, workload: Workload, step_count: int
 
 
 def print_figures(cluster: LocalCluster, workload: Workload, step_count: int) -> None:
-    cluster.wait_for_status(lambda status: all(len(stage.holders) == status.configured_holders for stage in status.stages), TIMEOUT_S)
+    cluster.wait_for_status(
+        lambda status: all(len(stage.holders) == status.configured_holders for stage in status.stages),
+        TIMEOUT_S,
+    )
     measure_overheads(cluster, workload, WARM_UP_STEP_COUNT)
     leader, before, start_time = cluster.get_leader(), cluster.read_usage(), time.monotonic()
     print(f"{leader} leads, with process id {cluster.get_pid(leader)}", flush=True)

@@ -246,11 +246,34 @@ def _apply_membership_delta(base_value: bytes | None, value: bytes | None) -> tu
 
 
 def _decode_prefix(values: dict[str, bytes], prefix: str, value_type: type[T]) -> list[T]:
-    return [
-        msgspec.msgpack.decode(values[key], type=value_type)
-        for key in sorted(values)
-        if key.startswith(prefix)
-    ]
+    keys = sorted(key for key in values if key.startswith(prefix))
+    return [msgspec.msgpack.decode(values[key], type=value_type) for key in keys]
+
+
+class StateCache:
+    """A copy's `StoredState`. A transaction decodes no batch of the queue but those that it adds."""
+
+    def __init__(self, values: dict[str, bytes]) -> None:
+        self._values: dict[str, bytes] = {}
+        """Without the batches."""
+        self._batches: dict[int, BatchRecord] = {}
+        self._state: StoredState | None = None
+        self.apply_update(values, ())
+
+    def apply_update(self, puts: dict[str, bytes], deletes: tuple[str, ...]) -> None:
+        """It also changes the `batches` of earlier results."""
+        self._state = None
+        self._values |= {key: value for key, value in puts.items() if not key.startswith(BATCH_PREFIX)}
+        self._batches |= {batch.step: batch for batch in _decode_prefix(puts, BATCH_PREFIX, BatchRecord)}
+        for key in deletes:
+            if self._values.pop(key, None) is None and key.startswith(BATCH_PREFIX):
+                self._batches.pop(int(key.removeprefix(BATCH_PREFIX)), None)
+
+    def get_state(self) -> "StoredState":
+        if self._state is None:
+            self._state = StoredState.decode(self._values)
+            self._state.batches = self._batches
+        return self._state
 
 
 @dataclass

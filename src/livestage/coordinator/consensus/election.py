@@ -18,7 +18,12 @@ from msgspec.structs import replace
 
 from livestage.coordinator import schema
 from livestage.coordinator.consensus.election_backoff import ElectionBackoff
-from livestage.coordinator.consensus.integrity import add_checksum, is_store_intact, select_election_values
+from livestage.coordinator.consensus.integrity import (
+    add_checksum,
+    hash_entries,
+    is_store_intact,
+    select_election_values,
+)
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.consensus.takeover import take_over_store
@@ -332,7 +337,7 @@ class Election:
         leadership = Leadership(self.term + 1, context.name, context.incarnation)
         target = self._copy.values | {schema.TERM_KEY: encode_value(leadership)}
         if terms := self._copy.pending_abandoned_terms:  # The other copies do not count without them.
-            lineage = add_checksum(self._copy.lineage.add_abandoned_terms(terms), target)
+            lineage = add_checksum(self._copy.lineage.add_abandoned_terms(terms), hash_entries(target))
             target[schema.TRANSACTION_KEY] = encode_value(lineage)
 
         def handle_end(stored: dict[str, bytes]) -> None:

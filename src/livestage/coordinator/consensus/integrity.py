@@ -1,15 +1,18 @@
 """Detects damage to the metadata store. Neither etcd nor SQLite verifies a value when it reads it.
 
 The lineage, which every transaction writes, has a checksum of itself and of all keys but the term and the
-lease. The store of an earlier release has none until the next leader's first transaction.
+lease. The entries' digests are combined by XOR, so a transaction hashes only what it changes. Until the next
+leader's first transaction, the store of an earlier release has no checksum, or one of the sorted entries.
 """
+
+from collections.abc import Iterable
 
 import msgspec
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
 from livestage.coordinator.consensus.lineage import Lineage
-from livestage.protocol.digests import compute_digest
+from livestage.protocol.digests import DIGEST_SIZE, compute_digest
 
 _ELECTION_KEY_TYPES: dict[str, type] = {
     schema.TERM_KEY: schema.Leadership,
@@ -18,11 +21,21 @@ _ELECTION_KEY_TYPES: dict[str, type] = {
 }
 
 
-def add_checksum(lineage: Lineage, values: dict[str, bytes]) -> Lineage:
-    """Return `lineage` with the checksum of `values`, which are the store's contents at its position."""
-    entries = sorted(item for item in values.items() if item[0] not in _ELECTION_KEY_TYPES)
-    data = schema.encode_value((replace(lineage, checksum=b""), entries))
-    return replace(lineage, checksum=compute_digest(data))
+def hash_entries(values: dict[str, bytes], keys: Iterable[str] | None = None) -> int:
+    """Return the XOR of the digests of the entries in `values`, or of those with one of `keys`."""
+    result = 0
+    for key in (values.keys() if keys is None else values.keys() & keys) - _ELECTION_KEY_TYPES.keys():
+        result ^= int.from_bytes(compute_digest(schema.encode_value((key, values[key]))))
+    return result
+
+
+def add_checksum(lineage: Lineage, entries_hash: int) -> Lineage:
+    """`entries_hash` is `hash_entries` of the store's contents at the position of `lineage`."""
+    return replace(lineage, checksum=_compute_checksum(lineage, entries_hash.to_bytes(DIGEST_SIZE)))
+
+
+def _compute_checksum(lineage: Lineage, entries: object) -> bytes:
+    return compute_digest(schema.encode_value((replace(lineage, checksum=b""), entries)))
 
 
 def select_election_values(values: dict[str, bytes]) -> dict[str, bytes]:
@@ -43,4 +56,7 @@ def is_store_intact(values: dict[str, bytes]) -> bool:
     if selected.keys() != _ELECTION_KEY_TYPES.keys() & values.keys() or not all(map(str.isascii, values)):
         return False
     lineage = schema.decode_lineage(selected)
-    return not lineage.checksum or lineage == add_checksum(lineage, values)
+    if not lineage.checksum or lineage == add_checksum(lineage, hash_entries(values)):
+        return True
+    entries = sorted(item for item in values.items() if item[0] not in _ELECTION_KEY_TYPES)
+    return lineage.checksum == _compute_checksum(lineage, entries)

@@ -11,7 +11,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from livestage.coordinator import schema
-from livestage.coordinator.consensus.integrity import add_checksum
+from livestage.coordinator.consensus.integrity import add_checksum, hash_entries
 from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.consensus.witnesses import Witnesses
 from livestage.coordinator.context import Context
@@ -44,6 +44,7 @@ class ReplicatedStore:
         self._leadership = leadership
         self._term_value = {schema.TERM_KEY: encode_value(leadership)}
         self._lineage = copy.lineage
+        self._entries_hash = hash_entries(copy.values)
         self._positions: dict[str, Position] = {}
         """Of each coordinator's copy that counts in this term."""
         self._lag_deadlines: dict[str, tuple[Position, float]] = {}
@@ -102,18 +103,18 @@ class ReplicatedStore:
         leadership, generator = self._leadership, self._context.environment.random
         is_acknowledged = not schema.ACKNOWLEDGED_KEYS.isdisjoint(transaction.puts)
         puts = transaction.puts | self._lineage.archive_oldest_term(leadership.term, self._copy.values)
-        values = self._copy.values | puts
-        for key in transaction.deletes:
-            values.pop(key, None)
+        replaced_hash = hash_entries(self._copy.values, (*puts, *transaction.deletes))
+        entries_hash = self._entries_hash ^ replaced_hash ^ hash_entries(puts)
         lineage = self._lineage.add_abandoned_terms(self._copy.pending_abandoned_terms)
         lineage = lineage.create_successor(
             leadership.term, leadership.incarnation, generator, is_acknowledged
         )
-        puts[schema.TRANSACTION_KEY] = encode_value(add_checksum(lineage, values))
+        puts[schema.TRANSACTION_KEY] = encode_value(add_checksum(lineage, entries_hash))
 
         def handle_result(result: TransactionResult) -> None:
             # An earlier attempt can have applied, in which case this one fails its compares.
             if result.values.get(schema.TRANSACTION_KEY) == puts[schema.TRANSACTION_KEY]:
+                self._entries_hash = entries_hash
                 self._replicate_update(puts, transaction.deletes, lambda: confirm_write(result))
                 self._lineage = lineage
             else:

@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable
 from livestage.coordinator import schema
 from livestage.coordinator.consensus.lineage import AbandonedTerm, Lineage
 from livestage.coordinator.context import Context
-from livestage.coordinator.schema import StoredState
+from livestage.coordinator.schema import StateCache, StoredState
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import check_invariant
@@ -70,7 +70,7 @@ class StoreCopy:
         self.is_unrecorded = False
         """Whether they have no record of the copy's term, so that it may be of another history."""
         self.write_problem: str | None = None
-        self._state: StoredState | None = None
+        self._state_cache = StateCache(self.values)
         self._contained_witnesses: set[Witness] = set()
         """Those that `lineage` has verified and contains. Thousands of heartbeats repeat each."""
         self._early_updates: dict[Position, StoreUpdate] = {}
@@ -107,10 +107,8 @@ class StoreCopy:
         return (self.confirmed,) if self.missing is None else (self.confirmed, self.missing)
 
     def get_state(self) -> StoredState:
-        """Return the decoded values, which the caller must not change."""
-        if self._state is None:
-            self._state = StoredState.decode(self.values)
-        return self._state
+        """Return the decoded values, which the caller must neither change nor keep."""
+        return self._state_cache.get_state()
 
     def add_witness(self, witness: Witness) -> Verdict:
         """Keep `witness` if it is valid."""
@@ -175,7 +173,7 @@ class StoreCopy:
             values = self.values | update.puts
             for key in update.deletes:
                 values.pop(key, None)
-            self._replace_values(values)
+            self._replace_values(values, update)
 
     def _classify_witness(self, witness: Witness) -> Verdict:
         lineage = self.lineage
@@ -220,7 +218,8 @@ class StoreCopy:
         is_confirmed_recorded = lineage.is_term_recorded(self.confirmed.position.term, values)
         return not (is_confirmed_recorded or lineage.contains(own.position, values))
 
-    def _replace_values(self, values: dict[str, bytes]) -> bool:
+    def _replace_values(self, values: dict[str, bytes], update: StoreUpdate | None = None) -> bool:
+        """`update` is the difference from the current values, if that is known."""
         leadership, lineage = schema.decode_leadership(values), schema.decode_lineage(values)
         if self._is_unrecorded_in(lineage, values):
             if not self.pending_abandoned_terms:
@@ -240,7 +239,11 @@ class StoreCopy:
                 message = f"{self._context.name} left a history that had acknowledged nothing of its own"
                 self._context.report_incident("history_yielded", message)
                 self.confirmed = NO_WITNESS
-            self.values, self.leadership, self.lineage, self._state = values, leadership, lineage, None
+            self.values, self.leadership, self.lineage = values, leadership, lineage
+            if update is None:
+                self._state_cache = StateCache(values)
+            else:
+                self._state_cache.apply_update(update.puts, update.deletes)
             self._contained_witnesses = set()
             self.pending_abandoned_terms = tuple(
                 term for term in self.pending_abandoned_terms if term not in lineage.abandoned_terms

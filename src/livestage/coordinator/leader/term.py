@@ -207,7 +207,6 @@ class Leader:
 
     def _review_fleet(self, elapsed_s: float) -> None:
         """Do the periodic work that reads every worker."""
-        step_time_s = self.clock.step_time_s or 0.0
         self._apply_vote_checks(
             self.committer.handle_tick(
                 self.clock.step_latency_s or 0.0, self._effectiveness.is_copy_awaited()

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.log.pending_batches import PendingBatches
+from livestage.coordinator.schema import StoredState
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.messages import ReadResponse
 from livestage.protocol.records import BatchRecord
@@ -25,6 +26,19 @@ class BatchReplica:
         """The leader that waits for each batch, and when its request lapses."""
         self._accepted: list[BatchKey] = []
         """The accepted batches that were not on disk at the last tick, in step order."""
+        self._last_stored: BatchRecord | None = None
+        """It is on disk, and so are all queued batches before it."""
+
+    def list_unconfirmed_batches(self, state: StoredState) -> list[BatchRecord]:
+        """Return the queued batches from the first that is not on disk, since the queue can be long."""
+        last, step = self._last_stored, state.head + 1
+        if last is not None and state.batches.get(last.step) is last:  # Another history has other objects.
+            step = last.step + 1
+        while step <= state.tail and not self._pending.is_missing_on_disk(
+            step, state.batches[step].batch_digest
+        ):
+            self._last_stored, step = state.batches[step], step + 1
+        return [state.batches[step] for step in range(step, state.tail + 1)]
 
     def has_batches(self, last_step: int) -> bool:
         return self.find_last_stored_step(last_step) == last_step

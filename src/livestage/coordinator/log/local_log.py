@@ -174,7 +174,7 @@ class LocalLog:
         last_logged_step = state.archived_step if is_backfilling else log.last_step
         commits = (log.records | state.commits).values()
         batches = [record.batch for record in commits if record.step > last_logged_step]
-        self._batches.handle_tick([*batches, *state.batches.values()])
+        self._batches.handle_tick([*batches, *self._batches.list_unconfirmed_batches(state)])
         self.last_batch_step = self._batches.find_last_stored_step(self._copy.confirmed.tail)
         if has_caught_up:
             self.base_snapshot.handle_tick(head, state.settings.base_step, self.verifier.get_sources())
