@@ -14,7 +14,6 @@ from livestage.protocol.messages import (
     ReadResponse,
     StreamPayload,
     View,
-    ViewDelta,
     Vote,
 )
 from livestage.protocol.state import StateImage
@@ -242,7 +241,7 @@ class FaultInjector:
 
     def inject_lagging_views(self) -> None:
         names = frozenset([self._choose_worker().name, self._choose_worker().name])
-        fault = LinkFault(None, names, lambda message: isinstance(message, View | ViewDelta), is_holding=True)
+        fault = LinkFault(None, names, lambda message: isinstance(message, View), is_holding=True)
         self._add_link_faults("lagging_views", fault)
 
     def inject_late_votes(self) -> None:

@@ -2,6 +2,7 @@
 
 Each pair of nodes has a live and a bulk connection, both first-in first-out unless a fault says
 otherwise. They share each node's link, and bulk traffic delays live traffic by at most `MAX_QUEUE_S`.
+To observers and faults, a `ViewDelta` is also the view that it stands for.
 """
 
 import functools
@@ -13,7 +14,8 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from livestage.protocol.messages import BulkMessage, Message, PinRelease
+from livestage.protocol.messages import BulkMessage, Message, PinRelease, View, ViewDelta
+from livestage.protocol.view_deltas import apply_delta
 from tests.simulation.scheduler import Scheduler, format_value
 
 if TYPE_CHECKING:
@@ -72,7 +74,8 @@ class Network:
         """When each connection of such a node was last used, by dialing process, peer process and channel."""
         self._scheduler = scheduler
         self._random = generator
-        self._faults: dict[LinkFault, list[tuple[Node, Node, Message]]] = {}
+        self._faults: dict[LinkFault, list[tuple[Node, Node, Message, View | None]]] = {}
+        self._last_views: dict[tuple[Node, str], View | None] = {}
         self._encode = msgspec.msgpack.Encoder().encode
         self._decode = _get_decoder().decode
 
@@ -81,8 +84,8 @@ class Network:
         return fault
 
     def remove_fault(self, fault: LinkFault) -> None:
-        for sender, receiver, message in self._faults.pop(fault, ()):
-            self._apply_faults(sender, receiver, message)
+        for held in self._faults.pop(fault, ()):
+            self._apply_faults(*held)
 
     def remove_all_faults(self) -> None:
         for fault in list(self._faults):
@@ -101,6 +104,8 @@ class Network:
     def send(self, sender: "Node", peer: str, message: Message) -> None:
         if observer := self.observers.get(type(message)):
             observer(sender, peer, message)
+        if (view := self._track_view(sender, peer, message)) and (observer := self.observers.get(View)):
+            observer(sender, peer, view)
         if self.traced_types and (type(message).__name__ in self.traced_types or "all" in self.traced_types):
             self._scheduler.trace(
                 f"{self._scheduler.now:9.4f} {sender.name:<8} -> {peer} {format_value(message)}"
@@ -111,9 +116,18 @@ class Network:
         ):
             return
         if self._faults:
-            self._apply_faults(sender, receiver, message)
+            self._apply_faults(sender, receiver, message, view)
         else:
             self._transmit(sender, receiver, message, 0.0)
+
+    def _track_view(self, sender: "Node", peer: str, message: Message) -> View | None:
+        """Return the view that `message` stands for, if it is a delta."""
+        if type(message) is ViewDelta:
+            view = self._last_views[sender, peer] = apply_delta(self._last_views.get((sender, peer)), message)
+            return view
+        if type(message) is View:
+            self._last_views[sender, peer] = message
+        return None
 
     def _use_connection(self, sender: "Node", receiver: "Node", message: Message) -> bool:
         """Return whether `sender` has a connection to `receiver` for `message`, or can open one."""
@@ -128,13 +142,16 @@ class Network:
         self._connection_times[key] = now
         return True
 
-    def _apply_faults(self, sender: "Node", receiver: "Node", message: Message) -> None:
+    def _apply_faults(self, sender: "Node", receiver: "Node", message: Message, view: View | None) -> None:
         draw, delay_s = self._random.random, 0.0
         for fault, held in self._faults.items():
-            if not fault.applies_to(sender, receiver, message):
+            if not (
+                fault.applies_to(sender, receiver, message)
+                or (view is not None and fault.applies_to(sender, receiver, view))
+            ):
                 continue
             if fault.is_holding:
-                held.append((sender, receiver, message))
+                held.append((sender, receiver, message, view))
                 return
             if draw() < fault.loss_probability:
                 return

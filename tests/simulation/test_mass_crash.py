@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from livestage.protocol.messages import Direction, StreamPayload
+from livestage.protocol.messages import Direction, StreamPayload, View
 from tests.simulation.executor import ModelShape
 from tests.simulation.settings import SLOW_COPIES
 from tests.simulation.simulation import create_simulation
@@ -16,12 +16,12 @@ def record_transfers(crashed: list[tuple[int, int]]) -> list[tuple[int, int]]:
     Return the replica indexes of the sender and the receiver of each first activation of the last step.
     """
     with create_simulation(settings=replace(SETTINGS, microbatch_count=1)) as simulation:
-        cluster, transfers = simulation.cluster, []
+        cluster, views, transfers = simulation.cluster, {}, []
+        cluster.network.observers[View] = lambda sender, peer, view: views.update({view.stage: view})
         cluster.network.observers[StreamPayload] = lambda *transfer: transfers.append(transfer)
         simulation.warm_up()
         simulation.scheduler.run_for(3)
-        views = [cluster.get_holders(stage)[0].process.machine.machine.view for stage in (0, 1)]
-        names = [[peer.name for peer in view.members] for view in views]
+        names = [[peer.name for peer in views[stage].members] for stage in (0, 1)]
         for stage, index in crashed:
             cluster.kill_node(cluster.get_node(names[stage][index]))
         simulation.scheduler.run_for(2.5)

@@ -9,7 +9,7 @@ import pytest
 
 from livestage.executor import installations as installations_module
 from livestage.protocol.digests import Buffer
-from livestage.protocol.messages import Message, Role, View, ViewDelta
+from livestage.protocol.messages import Role, View
 from livestage.protocol.records import Reduction, StepSpec
 from tests.known_bugs.stalls import assert_commits_resume, assert_no_stall, measure_normal_step
 from tests.simulation import cluster as cluster_module
@@ -195,12 +195,6 @@ def test_lagging_survivor_with_a_read_only_disk() -> None:
         assert_commits_resume(simulation)
 
 
-def has_revision(message: Message) -> bool:
-    if isinstance(message, ViewDelta):
-        return View.__struct_fields__.index("revision") in message.changes
-    return isinstance(message, View) and bool(message.revision)
-
-
 def test_restart_during_an_update_imports_each_revision_once(monkeypatch: pytest.MonkeyPatch) -> None:
     """Each template imports the model. With a large library, three imports in series exceed 30 s."""
     create_template = Mock(return_value=Mock(wait_for_refusal=lambda: None))
@@ -210,7 +204,9 @@ def test_restart_during_an_update_imports_each_revision_once(monkeypatch: pytest
         simulation.warm_up()
         stop_feed(simulation)
         holder = cluster.get_holders(0)[0]
-        cluster.network.add_fault(LinkFault(None, None, has_revision, 1.0))
+        cluster.network.add_fault(
+            LinkFault(None, None, lambda message: isinstance(message, View) and bool(message.revision), 1.0)
+        )
         update_job(simulation, max_lag_steps=2)
         for node in cluster.workers:
             cluster.kill_node(node)

@@ -9,7 +9,7 @@ from tests.simulation.extreme_messages import create_message
 from tests.transport.nodes import count_connections, deliver_message, run_with_fleet, wait_until
 
 WORKER_COUNT = 30
-HANDLING_S = 2 * read_scheduler.MAX_TURN_S
+HANDLING_S = 2 * read_scheduler.MIN_TURN_S
 
 
 @run_with_fleet
@@ -39,6 +39,31 @@ async def test_timer_and_coordinator_overtake_the_backlog_of_workers(fleet, monk
     assert max(events.index("timer"), events.index("follower")) < WORKER_COUNT // 2
     assert backlogs_s[-1] >= (WORKER_COUNT - 1) * HANDLING_S
     await wait_until(lambda: leader.get_backlog_s() == 0)
+
+
+@run_with_fleet
+async def test_slow_timers_do_not_starve_the_workers(fleet, monkeypatch):
+    leader = fleet.add_node("leader", "coordinator")
+    leader.defer_worker_reads()
+    workers = [fleet.add_node(f"worker-{index}") for index in range(WORKER_COUNT)]
+    for worker in workers:
+        await deliver_message(worker, leader)
+    events = []
+
+    def run_slowly(event, duration_s):
+        events.append(event)
+        time.sleep(duration_s)
+
+    def handle_tick():
+        leader.call_later(0, handle_tick)
+        run_slowly("tick", 10 * HANDLING_S)
+
+    leader.set_message_handler(lambda sender, message: run_slowly("message", HANDLING_S))
+    for worker in workers:
+        worker.send("leader", CommitRequest(0, 1, 1))
+    handle_tick()
+    await wait_until(lambda: events.count("message") == WORKER_COUNT)
+    assert events.count("tick") < WORKER_COUNT * 2 // 3
 
 
 @run_with_fleet

@@ -12,7 +12,9 @@ import time
 from collections import deque
 from collections.abc import Callable
 
-MAX_TURN_S = 0.002
+MIN_TURN_S = 0.002
+MAX_TURN_S = 0.1
+"""Between the two, a turn is as long as the other events took since the last one, so neither side starves."""
 PAUSE_S_PER_CONNECTION = 4e-5
 MAX_PAUSE_S = 0.01
 _MIN_PAUSE_S = 0.002
@@ -28,7 +30,8 @@ class ReadScheduler:
         self._poller = select.epoll()
         self._readers: dict[int, tuple[Callable[..., None], tuple[object, ...]]] = {}
         self._ready: deque[tuple[int, int]] = deque()
-        self._round_time = 0.0
+        self._round_time = self._due_time = 0.0
+        """When the last round started, and when its next turn or the next round became due."""
         self._read_time: float | None = None
         """All data that arrived before it has been read. `None` while the loop watches the poller."""
         self._wait_for_data()
@@ -57,7 +60,7 @@ class ReadScheduler:
     def _start_round(self) -> None:
         self._round_time = time.monotonic()
         if self._read_time is None:
-            self._read_time = self._round_time
+            self._read_time = self._due_time = self._round_time
             self._loop.remove_reader(self._poller.fileno())
         self._ready.extend(self._poller.poll(0, len(self._readers) + 1))
         if self._ready:
@@ -66,15 +69,19 @@ class ReadScheduler:
             self._wait_for_data()
 
     def _run_turn(self) -> None:
-        ready, readers, deadline = self._ready, self._readers, time.monotonic() + MAX_TURN_S
+        ready, readers, now = self._ready, self._readers, time.monotonic()
+        deadline = now + min(MAX_TURN_S, max(MIN_TURN_S, now - self._due_time))
         while ready:
             if (reader := readers.get(ready.popleft()[0])) is not None:
                 reader[0](*reader[1])
-            if ready and time.monotonic() > deadline:
+            if ready and (now := time.monotonic()) > deadline:
+                self._due_time = now
                 self._loop.call_soon(self._run_callback, self._run_turn)
                 return
         self._read_time = self._round_time
-        if (pause_s := min(MAX_PAUSE_S, PAUSE_S_PER_CONNECTION * len(readers))) >= _MIN_PAUSE_S:
+        pause_s = min(MAX_PAUSE_S, PAUSE_S_PER_CONNECTION * len(readers))
+        self._due_time = time.monotonic() + pause_s
+        if pause_s >= _MIN_PAUSE_S:
             self._loop.call_later(pause_s, self._run_callback, self._start_round)
         else:
             self._loop.call_soon(self._run_callback, self._start_round)

@@ -109,6 +109,7 @@ class Membership:
             interval_s = max(interval_s, steady_s)
         if is_requested:
             interval_s = PASS_COST_PER_WORKER_S * len(self._fleet.workers)
+        interval_s = max(interval_s, min(TIMEOUTS.demotion_s, self._context.environment.get_backlog_s()))
         return max(0.0, self._pass_time + interval_s - self._context.get_time())
 
     def create_roster(self) -> Roster:

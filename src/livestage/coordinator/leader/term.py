@@ -198,7 +198,9 @@ class Leader:
         self._unreviewed_tick_count += 1
         elapsed_s = self._unreviewed_tick_count * TIMEOUTS.tick_s
         has_changed = self.fleet.change_count != self._reviewed_change_count
-        if has_changed or elapsed_s >= self.fleet.get_review_interval():
+        # A leader that is behind with its reads spaces its reviews, which are then partly out of date.
+        backlog_s = min(TIMEOUTS.retry_s, self.context.environment.get_backlog_s())
+        if elapsed_s >= max(backlog_s, 0.0 if has_changed else self.fleet.get_review_interval()):
             self._reviewed_change_count, self._unreviewed_tick_count = self.fleet.change_count, 0
             self._review_fleet(elapsed_s)
         else:
