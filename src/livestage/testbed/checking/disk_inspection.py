@@ -6,7 +6,6 @@ from pathlib import Path
 
 import msgspec
 
-from livestage.coordinator.schema import decode_members
 from livestage.protocol.digests import compute_stream_digest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Role
@@ -17,6 +16,23 @@ from livestage.storage.log_format import LOG_DIRECTORY
 from livestage.storage.log_reader import LogReader
 from livestage.storage.store_copy_file import read_store_copy
 from livestage.testbed.checking.history import StoredCheckpoint, StoredMembership, StoredRecord, WorkerDisk
+
+
+class _Member(msgspec.Struct, array_like=True):
+    """The leading fields of an item of the stored membership."""
+
+    name: str
+    address: str
+    zone: str
+    is_permanent: bool
+    incarnation: int
+    role: Role
+    stage: int | None
+
+
+class _MembershipDelta(msgspec.Struct):
+    changed: list[_Member] = []
+    removed: list[str] = []
 
 
 def inspect_worker_disk(node: str, data_directory: Path, time_s: float) -> WorkerDisk:
@@ -63,10 +79,16 @@ def inspect_membership(data_directory: Path) -> StoredMembership:
     values = read_store_copy(LocalFileSystem(data_directory))[0].values
     if "data/membership" not in values:
         return StoredMembership(version=0, stages={})
+    delta = _MembershipDelta()
+    if "data/membership_delta" in values:
+        delta = msgspec.msgpack.decode(values["data/membership_delta"], type=_MembershipDelta)
+    base = msgspec.msgpack.decode(values["data/membership"], type=list[_Member])
     stages = {
-        member.name: member.stage
-        for member in decode_members(values)
-        if member.role in (Role.HOLDER, Role.LEARNER) and member.stage is not None
+        name: member.stage
+        for name, member in {member.name: member for member in base + delta.changed}.items()
+        if name not in delta.removed
+        and member.role in (Role.HOLDER, Role.LEARNER)
+        and member.stage is not None
     }
     version = msgspec.msgpack.decode(values["guard/membership_version"], type=int)
     return StoredMembership(version=version, stages=stages)
