@@ -104,10 +104,11 @@ def test_lower_holder_target_keeps_the_copy_that_a_stuck_step_waits_for() -> Non
         names = frozenset(node.name for node in cluster.get_holders(0)[1:])
         cluster.network.add_fault(LinkFault(names, None, lambda message: isinstance(message, Vote), 1.0))
         wait_for_setup(simulation, history.get_learners, "a learner")
-        head = history.head
+        cancelled_counts, coverage = [], simulation.scheduler.coverage
+        history.commit_listeners.append(lambda _: cancelled_counts.append(coverage["learner_cancelled"]))
         update_job(simulation, holders_per_stage=2)
-        wait_for_setup(simulation, lambda: history.head > head, "a commit")
-        assert not simulation.scheduler.coverage["learner_cancelled"]
+        wait_for_setup(simulation, lambda: cancelled_counts, "a commit")
+        assert cancelled_counts[0] == 0
 
 
 def test_stale_disk_is_no_trial_of_its_stage() -> None:
