@@ -9,6 +9,7 @@ from dataclasses import dataclass, field, replace
 import pytest
 
 from livestage.protocol import hash_seed
+from livestage.protocol.job import DataParallelSize
 from livestage.protocol.state import MIN_CHUNK_SIZE
 from livestage.storage import log_format
 from livestage.worker import catch_up, checkpoint_schedule, record_prefetcher, record_store
@@ -27,7 +28,7 @@ class Settings:
     holders_per_stage: int = 3
     max_lag_steps: int = 4
     microbatch_count: int = 2
-    data_parallel_size: int = 1
+    data_parallel_size: DataParallelSize = 1
     computations_per_shard: int = 2
     update_delay: int = 0
     row_counts: tuple[int, ...] = (1, 2, 8, 8)
