@@ -114,3 +114,13 @@ def test_update_is_early_unless_most_recent_steps_were_clipped(element_counts):
             executor.apply(total)
         fractions.append((round(early_count / size), round((sum(element_counts) - early_count) / size)))
     assert fractions == [(1, 0), (1, 1), (1, 1), (0, 1)]
+
+
+def test_early_updates_cover_a_quarter_of_the_slices_and_then_fewer(element_counts):
+    pipeline, updating_counts = create_pipeline(), []
+    sums, executor = compute_sums(pipeline, begin_step(pipeline))[1], pipeline.executors[1]
+    for index, payload in enumerate(sums):
+        element_counts.clear()
+        executor.load_sum(index, payload)
+        updating_counts += [index + 1] if element_counts else []
+    assert (len(sums), updating_counts) == (8, [2, 4, 6, 7, 8])

@@ -60,6 +60,8 @@ class DelayedExecutor(TorchStageExecutor):
 
     def prepare(self) -> None:
         super().prepare()
+        if not self._has_version:
+            self._state.prefault_pass_weights()
         while not self._steps and len(self._idle_executors) < _PREPARED_SHARD_EXECUTOR_COUNT:
             self._idle_executors.append(self._run_other_build(self._build_shard_executor))
 

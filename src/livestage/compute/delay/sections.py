@@ -106,6 +106,15 @@ class PassWeights:
         self._needs_floats = needs_floats
         self._has_constants = self._has_predictions = False
 
+    def prefault_memory(self) -> None:
+        """Otherwise the first two steps after a copy would each wait for the pages of their weights."""
+        for entry in self.tensors.layout.entries:
+            if entry in self.quantized:
+                self.quantized[entry].native_arguments[1].fill(0)
+            if self._needs_floats or entry not in self.quantized:
+                self.tensors.get_tensor(entry).zero_()
+        self.invalidate_all()
+
     def invalidate_all(self) -> None:
         self._has_constants = self._has_predictions = False
         for weight in self.quantized.values():

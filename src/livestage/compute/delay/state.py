@@ -6,13 +6,12 @@ Version 0 and another revision's image have no sections that count, and their cu
 """
 
 import contextlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
 import torch
 from msgspec import Struct
-from torch import nn
 
 from livestage.compute.contract.schedule_exchange import StageSchedule
 from livestage.compute.delay.limits import check_attributes
@@ -24,7 +23,7 @@ from livestage.compute.delay.sections import (
     create_section_layouts,
     list_int8_weights,
 )
-from livestage.compute.state.adam import BlockwiseAdam, Gradients, ImageUpdate, Prediction
+from livestage.compute.state.adam import BlockwiseAdam, Elements, Gradients, ImageUpdate, Prediction
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.state.conversion import create_layout_error
 from livestage.compute.state.image_values import PASS_CONTEXT_KEY
@@ -65,6 +64,11 @@ class DelayedStageState(StageState):
         """`None` if the current version has no sections."""
         self._initial_section: Section | None = None
         self._is_advancing = False
+
+    def prefault_pass_weights(self) -> None:
+        """No step may be in progress."""
+        for weights in self._pass_weights:
+            weights.prefault_memory()
 
     def reserve_images(self) -> None:
         layout = StateLayout([*self._fixed_entries, *self._section_entries])
@@ -125,9 +129,7 @@ class DelayedStageState(StageState):
         discarded = StoredAttributes(list_discarded_values(attributes.values))
         self.attributes.restore(self._stored_attributes, discarded)
 
-    def update_early(
-        self, spec: StepSpec, gradients: Gradients, elements: Mapping[nn.Parameter, range]
-    ) -> None:
+    def update_early(self, spec: StepSpec, gradients: Gradients, elements: Elements) -> None:
         if self._parent_context is not None:  # Otherwise the next image has another layout.
             super().update_early(spec, gradients, elements)
 

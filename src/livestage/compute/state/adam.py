@@ -27,6 +27,8 @@ _FLOAT_SIZE = 4
 _UNQUANTIZED_UNIT_SIZE = 8 * BLOCK_ELEMENT_COUNT
 
 Gradients = Mapping[nn.Parameter, EncodedGradient]
+Elements = Mapping[nn.Parameter, list[range]]
+"""Those whose gradient is known."""
 
 
 def is_blockwise_adam(optimizer: torch.optim.Optimizer) -> bool:
@@ -190,7 +192,6 @@ class ImageUpdate:
         self._quantized_weights = quantized_weights
         self._predictions = predictions or {}
         self._second_coefficients: dict[nn.Parameter, AdamCoefficients] = {}
-        self._known_ranges: dict[nn.Parameter, list[range]] = defaultdict(list)
         self._discard_progress()
 
     def _get_chunk_layout(self) -> tuple[int, int]:
@@ -204,19 +205,16 @@ class ImageUpdate:
         self._written_sizes = np.zeros(chunk_count, np.int64)
         self._digests = np.zeros((chunk_count, DIGEST_SIZE), np.uint8)
 
-    def update_early(
-        self, groups: list[dict[str, Any]], gradients: Gradients, elements: Mapping[nn.Parameter, range]
-    ) -> None:
+    def update_early(self, groups: list[dict[str, Any]], gradients: Gradients, elements: Elements) -> None:
         """Update the units that `elements` complete, assuming no clipping. The int8 weights become stale."""
         self._check_quantized_weights()
         all_coefficients, updates = self._advance_steps(groups, gradients, 1.0), []
-        for parameter in filter(all_coefficients.__contains__, elements):
+        for parameter in filter(elements.__contains__, all_coefficients):
             size, coefficients = self._get_unit_size(parameter), all_coefficients[parameter]
-            self._known_ranges[parameter].append(elements[parameter])
             self._used_coefficients.add((parameter, coefficients))
             incomplete_units = [
                 range(gap.start - gap.start % size, gap.stop + -gap.stop % size)
-                for gap in _list_gaps(self._known_ranges[parameter], parameter.numel())
+                for gap in _list_gaps(elements[parameter], parameter.numel())
             ]
             for gap in _list_gaps(incomplete_units + self._written_ranges[parameter], parameter.numel()):
                 updates.append(self._describe_update(parameter, gap, gradients, coefficients))

@@ -48,6 +48,8 @@ from livestage.protocol.schedule import get_shard_microbatches
 from livestage.storage.state_layout import TensorEntry
 
 _HEADER_OFFSET = REDUCTION_SIZE + 4
+_UPDATE_FRACTION = 0.25
+"""Of the slices, in one early update. A larger one would delay the sums that other holders wait for."""
 
 
 class _Header(Struct, array_like=True, forbid_unknown_fields=True):
@@ -100,6 +102,7 @@ class GradientSlices:
         self._keeps_zeros = stage.config.has_compute_fixes and self._codec.bits < 32
         self._zero_masks: dict[Segment, ZeroMask | None] = {}
         self._sum_headers: dict[int, _Header] = {}
+        self._updated_count = 0
         self._summed_segments: set[Segment] = set()
         self._gradients: dict[nn.Parameter, EncodedGradient] = {}
         self._shard_state: tuple[dict[TensorEntry, torch.Tensor], StoredAttributes, bytes] | None = None
@@ -218,13 +221,22 @@ class GradientSlices:
             self._zero_masks[segment] = parsed.zero_masks.get(segment)
         return parsed.reduction
 
-    def update_early(self, slice_index: int) -> None:
-        """Start the update with a loaded sum."""
-        elements = {
-            segment.parameter: range(segment.start, segment.stop)
-            for segment in self._get_segments(slice_index)
-            if segment in self._summed_segments and self._zero_masks[segment] is None
-        }
+    def update_early(self) -> None:
+        """Continue the update once enough new sums are loaded.
+
+        The threads wait for each other after each call, which costs most with one slice. The last calls are
+        small all the same, because the step waits for those.
+        """
+        loaded_count, slice_count = len(self._sum_headers), self._spec.slice_count
+        if loaded_count - self._updated_count < min(
+            slice_count - loaded_count, slice_count * _UPDATE_FRACTION
+        ):
+            return
+        self._updated_count = loaded_count
+        elements: dict[nn.Parameter, list[range]] = {}
+        for segment in self._summed_segments:
+            if self._zero_masks[segment] is None:
+                elements.setdefault(segment.parameter, []).append(range(segment.start, segment.stop))
         self._stage.state.update_early(self._spec, self._gradients, elements)
 
     def check_complete(self) -> None:
