@@ -13,6 +13,7 @@ from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY
 from tests.simulation import degradation_scenarios
 from tests.simulation.coordinator_changes import CoordinatorOperator
 from tests.simulation.floor_checker import check_floor_periodically
+from tests.simulation.layouts import add_auto_layout, vary_speeds
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.recovery import offer_recovered_state
@@ -20,7 +21,7 @@ from tests.simulation.resources import check_resources
 from tests.simulation.restores import RollbackOperator
 from tests.simulation.revisions import Updater
 from tests.simulation.scheduler import Violation
-from tests.simulation.settings import add_shards, add_zones, draw_settings, share_hosts
+from tests.simulation.settings import add_shards, add_update_delay, add_zones, draw_settings, share_hosts
 from tests.simulation.simulation import (
     CONVERGENCE_LIMIT_S,
     DRAIN_NOTICE_S,
@@ -45,10 +46,14 @@ FIRST_SHARED_HOST_OFFSET = 900_000
 """From this offset in each group of seeds on, several workers share each host."""
 FIRST_HALTED_RECLAIM_OFFSET = 800_000
 """From this offset on, a fifth of the seeds has the profile `halted_reclaim`."""
+AUTO_LAYOUT_OFFSETS = range(700_000, 800_000)
+"""In a group with shards, these have `data_parallel_size` = "auto", and servers of different speeds."""
 COORDINATOR_CHANGE_SEEDS = range(5_000_000, 6_000_000)
 """These have the profile `coordinators`, and neither shards, updates nor rollbacks."""
 DEGRADATION_SEEDS = range(100_000_000, 102_000_000)
 """These have one of `DEGRADATION_PROFILES`, and no updates or rollbacks. The second million has shards."""
+DELAY_SEED_OFFSET = 1_000_000_000
+"""Added to a seed with shards, it gives a seed of the same group with `update_delay` = 1."""
 
 
 @dataclass(frozen=True)
@@ -65,12 +70,14 @@ class RunResult:
 
 
 def has_updates(seed: int) -> bool:
+    seed %= DELAY_SEED_OFFSET
     return (
         seed >= FIRST_REVISED_SEED and seed not in COORDINATOR_CHANGE_SEEDS and seed not in DEGRADATION_SEEDS
     )
 
 
 def has_shards(seed: int) -> bool:
+    seed %= DELAY_SEED_OFFSET
     first_seed = DEGRADATION_SEEDS.start if seed in DEGRADATION_SEEDS else 0
     return seed - first_seed >= FIRST_SHARDED_SEED and seed not in COORDINATOR_CHANGE_SEEDS
 
@@ -78,7 +85,7 @@ def has_shards(seed: int) -> bool:
 @contextlib.contextmanager
 def run_rollbacks(simulation: Simulation) -> Iterator[None]:
     """Have an operator roll the job back repeatedly, if the seed's range has rollbacks."""
-    seed, operator = simulation.cluster.seed, None
+    seed, operator = simulation.cluster.seed % DELAY_SEED_OFFSET, None
     if seed >= FIRST_ROLLBACK_SEED and has_updates(seed):
         operator = RollbackOperator(simulation.cluster, Operations(simulation).perform_log_trim)
     yield
@@ -436,17 +443,21 @@ def run_seed(
     drawn_profile = generator.choices(list(PROFILES), [weight for weight, _ in PROFILES.values()])[0]
     if seed % SEEDS_PER_GROUP >= FIRST_HALTED_RECLAIM_OFFSET and seed % 5 == 0:
         drawn_profile = "halted_reclaim"
+    group_seed = seed % DELAY_SEED_OFFSET
     if seed in COORDINATOR_CHANGE_SEEDS:
         drawn_profile = "coordinators"
-    if seed in DEGRADATION_SEEDS:
+    if group_seed in DEGRADATION_SEEDS:
         drawn_profile = list(DEGRADATION_PROFILES)[seed % len(DEGRADATION_PROFILES)]
     profile, settings, violation = profile or drawn_profile, draw_settings(generator, server_count), None
     if has_shards(seed):
-        settings = add_shards(
-            settings, generator, 1 if FIRST_SINGLE_COMPUTATION_SEED <= seed < FIRST_REVISED_SEED else 2
-        )
+        is_computed_once = FIRST_SINGLE_COMPUTATION_SEED <= group_seed < FIRST_REVISED_SEED
+        settings = add_shards(settings, generator, 1 if is_computed_once else 2)
+    if seed >= DELAY_SEED_OFFSET:
+        settings = add_update_delay(settings, generator)
     if seed % SEEDS_PER_GROUP >= FIRST_SHARED_HOST_OFFSET:
         settings = share_hosts(settings, generator)
+    if has_shards(seed) and seed % SEEDS_PER_GROUP in AUTO_LAYOUT_OFFSETS:
+        settings = add_auto_layout(settings, generator)
     if profile == "zone_outages":
         settings = add_zones(settings)
     if trace is not None:
@@ -455,6 +466,8 @@ def run_seed(
         simulation.cluster.network.traced_types = traced_messages
         try:
             check_floor_periodically(simulation)
+            if settings.data_parallel_size == "auto":
+                vary_speeds(simulation.cluster)
             if has_updates(seed):
                 # A lower target of holders would end the migration that must fail.
                 simulation.updater = Updater(simulation.cluster, keeps_target=profile == "failed_migration")

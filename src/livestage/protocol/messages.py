@@ -183,6 +183,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The worker's own `PYTHONHASHSEED`, which the upgrade of a job without one records."""
     pending_witness_position: Position = Position()
     """That of the newest witness whose write has not ended."""
+    has_missed_view: bool = False
+    """A `ViewDelta` since the last view did not apply to it."""
 
 
 class ReportRevocations(Message, frozen=True):
@@ -198,6 +200,8 @@ class Vote(Message, frozen=True):
     epoch: int
     step: int
     generation: int
+    spec_digest: bytes
+    """`StepSpec.compute_digest`, since equal results of different specs would not replay."""
     parent_digest: bytes
     result: StageResult
     reduction: Reduction
@@ -244,6 +248,8 @@ class View(Message, frozen=True, kw_only=True):
     sequence: int
     """Increases within a term."""
     leader: str
+    leader_incarnation: int
+    """A store that was rolled back can grant a term twice."""
     recipient: str
     membership_version: int
     incarnation: int
@@ -322,6 +328,16 @@ class View(Message, frozen=True, kw_only=True):
         return self.get_other_holders() or [peer.name for peer in self.get_other_members()]
 
 
+class ViewDelta(Message, frozen=True):
+    """The next view of a worker whose last one has these fields. See `view_deltas.py`."""
+
+    leader_incarnation: int
+    term: int
+    base_sequence: int
+    changes: dict[int, bytes]
+    """The encoded values, by the index of their field in `View`."""
+
+
 class CommitResponse(Message, frozen=True):
     stage: int
     first_available_step: int
@@ -352,7 +368,7 @@ class Direction(enum.IntEnum):
 
 
 class Subscribe(Message, frozen=True):
-    """Requests the streams of `step` and `step + 1`."""
+    """Requests the streams of `step` and `step + 1`, or a shard's stream of `step` alone if steps overlap."""
 
     source_stage: int
     direction: Direction
@@ -367,11 +383,14 @@ class Subscribe(Message, frozen=True):
     stream: int = MAIN_STREAM
     is_secondary: bool = False
     """The recipient only races with the subscriber's first source."""
+    slot: int = 0
+    """Two overlapping steps have independent subscriptions to a shard's stream, in slots `step % 2`."""
 
 
 class Unsubscribe(Message, frozen=True):
     direction: Direction
     stream: int = MAIN_STREAM
+    slot: int = 0
 
 
 class AnnounceRequest(Message, frozen=True):
@@ -379,6 +398,7 @@ class AnnounceRequest(Message, frozen=True):
     stream: int = MAIN_STREAM
     step: int = 0
     """A worker has a shard's stream of only some steps, so it announces this step alone."""
+    slot: int = 0
 
 
 class Announce(Message, frozen=True):
@@ -393,6 +413,7 @@ class Announce(Message, frozen=True):
     is_waiting_for_input: bool
     """The sender has computed all that it can, so a delay is not its own."""
     stream: int = MAIN_STREAM
+    slot: int = 0
 
 
 class StreamPayload(Message, frozen=True):

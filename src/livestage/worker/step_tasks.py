@@ -14,6 +14,13 @@ from livestage.worker.actions import ComputeTask
 class StepTask(ComputeTask):
     """A call that changes the executor's state."""
 
+    step = 0
+    """Set when the task starts, if it belongs to a step."""
+
+    def get_open_shard(self) -> int | None:
+        """Return the shard that the call continues."""
+        return None
+
 
 @dataclass(eq=False)
 class BeginStep(StepTask):
@@ -43,6 +50,9 @@ class RunPass(StepTask):
     microbatch: int
     payload: Buffer
 
+    def get_open_shard(self) -> int:
+        return self.stream
+
     def run(self, executor: StageExecutor) -> Buffer:
         run_pass = executor.forward if self.direction is Direction.FORWARD else executor.backward
         return run_pass(self.microbatch, self.payload)
@@ -65,6 +75,9 @@ class FinishBackward(StepTask):
 class ComputePiece(StepTask):
     shard: int
     slice_index: int
+
+    def get_open_shard(self) -> int:
+        return self.shard
 
     def run(self, executor: StageExecutor) -> tuple[Buffer, bytes]:
         piece = executor.compute_piece(self.slice_index)

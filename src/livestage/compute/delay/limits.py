@@ -18,7 +18,7 @@ def create_delay_error(reason: str, remedy: str) -> InvalidInputError:
 
 
 def check_stage(config: JobConfig, state: StageState, model: PipelineModel, module: nn.Module) -> None:
-    if config.data_parallel_size == 1:
+    if not config.is_sharded:
         raise create_delay_error("data_parallel_size is 1", "raise it")
     optimizer, scheduler = state.optimizer.optimizer, state.optimizer.scheduler
     if not (is_blockwise_adam(optimizer) and is_plain_step(optimizer)):

@@ -156,7 +156,7 @@ def _collect_fleet_metrics(status: ClusterStatus) -> Iterator[Metric]:
     yield _create_labelled_gauge(
         "stage_serial_shards", "The most shards on one holder.", "stage", shard_counts
     )
-    yield _create_gauge("shards", "The job's data_parallel_size.", status.data_parallel_size)
+    yield _create_gauge("shards", "The shards of the next step.", status.data_parallel_size)
     yield _create_gauge(
         "useful_compute_ratio",
         "The share of the workers that is not redundant or idle.",
