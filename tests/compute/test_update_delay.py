@@ -198,15 +198,13 @@ def test_overlapped_steps_equal_serial_ones(options, is_revised):
     assert len({digests[1] for digests in expected}) == len(expected)
 
 
-@pytest.mark.parametrize("model", ["forecaster", "tied"])
+@pytest.mark.parametrize("model", ["forecaster", "WideTiedSequential", "Composed"])
 def test_overlapped_steps_equal_those_of_new_executors(model):
     """A new executor has only the image, and packs the int8 weights from its section."""
     job = create_forecaster_job()
-    if model == "tied":
-        job = replace(
-            sharded.create_job(sharded.WideTiedSequential, 3, 2, precision="int8", optimizer="adamw"),
-            update_delay=1,
-        )
+    if model != "forecaster":
+        options = {"precision": "int8", "optimizer": "adamw", "layers": ["Caches"]}
+        job = replace(sharded.create_job(getattr(sharded, model), 3, 2, **options), update_delay=1)
     serial, batch, specs, expected = LocalPipeline(job), load_model(job).create_example_batch(), [], []
     for _ in range(5):
         images = [executor.capture() for executor in serial.executors]

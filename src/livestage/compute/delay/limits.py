@@ -44,7 +44,8 @@ def check_stage(config: JobConfig, state: StageState, model: PipelineModel, modu
 
 def check_attributes(attributes: StoredAttributes, action: str) -> None:
     for path in attributes.get_carried_values():
-        if not path.startswith("optimizer"):
+        # `register_buffer` adds the name of a scratch buffer to that set, which no pass reads.
+        if not path.startswith("optimizer") and not path.endswith("._non_persistent_buffers_set"):
             raise create_delay_error(f"{action} {path}", "assign it when the stage is built")
 
 

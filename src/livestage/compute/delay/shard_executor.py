@@ -1,9 +1,11 @@
 """One more build of the stage. It has no version, and runs the passes and pieces of one shard at a time."""
 
+import contextlib
 from typing import Any
 
 import torch
 from torch import nn
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from livestage.compute.delay.limits import check_pass_effects
 from livestage.compute.delay.state import PassInputs
@@ -12,6 +14,7 @@ from livestage.compute.numerics.int8 import QuantizedWeight
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.state.stage_state import StageState
+from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.gradient_slices import GradientSlices
 from livestage.protocol.digests import Buffer
 from livestage.protocol.records import StepSpec
@@ -56,13 +59,29 @@ class _PassState(StageState):
         return {}
 
 
+class _SkippedParameterWrites(TorchDispatchMode):
+    """Leaves the pages of new parameters untouched, which makes a large build about ten times as fast."""
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False
+
+    def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if operator._schema.is_mutable and isinstance(args[0], nn.Parameter):
+            return args[0]
+        return operator(*args, **kwargs or {})
+
+
 class ShardExecutor(TorchStageExecutor):
     """A shard is `open_shard`, the passes, the pieces and `close_shard`."""
 
     _state_class = _PassState
 
     def prepare(self) -> None:
-        self._build()
+        """Another model's build may compute a constant from its initial weights, or from later draws."""
+        is_built_in = is_built_in_forecaster(self._model)
+        with _SkippedParameterWrites() if is_built_in else contextlib.nullcontext():  # type: ignore[no-untyped-call]
+            self._build()
 
     def open_shard(self, spec: StepSpec, shard: int, batch: Buffer, inputs: PassInputs) -> None:
         state = self.built.state
