@@ -59,7 +59,7 @@ class _PassState(StageState):
         return {}
 
 
-class _SkippedParameterWrites(TorchDispatchMode):
+class _SkippedParameterWrites(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """Leaves the pages of new parameters untouched, which makes a large build about ten times as fast."""
 
     @classmethod
