@@ -15,7 +15,7 @@ from typing import Any
 import torch
 from msgspec.structs import replace
 
-from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.executor_factory import create_stage_executor
 from livestage.compute.manifest import build_manifest
 from livestage.compute.numerics import activate_profile
 from livestage.compute.tensors import encode_payload
@@ -65,6 +65,7 @@ def main() -> None:
         "bits": 4,
         "cores": 4,
         "steps": 5,
+        "update-delay": 0,
     }
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
@@ -78,6 +79,7 @@ def main() -> None:
         data_parallel_size=options.shards,
         gradient_bits=options.bits,
         matmul_precision=options.precision,
+        update_delay=options.update_delay,
     )
     manifest = build_manifest(job)
     shape = (options.rows // options.microbatches, TOKENS_PER_ROW, options.width)
@@ -88,7 +90,7 @@ def main() -> None:
     ):
         if refusal := template.wait_for_refusal():
             parser.error(refusal)
-        executors: list[StageExecutor] = [TorchStageExecutor(job, 1), process_executor]
+        executors: list[StageExecutor] = [create_stage_executor(manifest, 1, False), process_executor]
         for executor in executors:
             executor.initialize()
         steps = range(1, 1 + WARMUP_STEP_COUNT + options.steps)

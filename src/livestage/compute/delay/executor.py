@@ -97,8 +97,6 @@ class DelayedExecutor(TorchStageExecutor):
             )
         else:
             super().begin_step(spec, batch)
-        # Otherwise the stages would pack the weights of a loaded image one after another.
-        self._state.load_pass_inputs(len(self._steps))
         self._steps.append(_OpenStep(spec))
         self.select_shard(spec.step, None)
 

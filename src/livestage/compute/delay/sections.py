@@ -13,8 +13,6 @@ from livestage.storage.state_layout import TENSOR_ALIGNMENT, StateLayout, Tensor
 
 SECTION_NAMES = ("next", "following")
 """In image n, the sections for the passes of steps n + 1 and n + 2."""
-_INTEGER_OFFSET = 128
-"""`UNSIGNED_OFFSET` in `native/int8_kernels.h`."""
 
 
 class SectionLayout:
@@ -138,7 +136,8 @@ class PassWeights:
                 integers, scales = section.get_values(entry), section.get_scales(entry)
                 quantized.pack_stale_rows(integers, scales)
                 if self._needs_floats and not self._has_predictions:
-                    target.copy_(integers).sub_(_INTEGER_OFFSET).mul_(scales[:, None])
+                    shape = entry.shape[0], entry.shape[1]
+                    _native.dequantize_int8_weight(shape, target.numpy(), integers.numpy(), scales.numpy())
             elif not self._has_predictions:
                 target.copy_(section.get_values(entry))
         self._has_constants = self._has_predictions = True

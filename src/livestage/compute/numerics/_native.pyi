@@ -101,6 +101,11 @@ def quantize_int8_weight(
 ) -> None:
     """Write the integers of `pack_int8_weight`, plus 128 and in row-major order, and the rows' scales."""
 
+def dequantize_int8_weight(
+    shape: tuple[int, int], values: _Floats, integers: NDArray[np.uint8], scales: _Floats, /
+) -> None:
+    """Write the `values` that the results of `quantize_int8_weight` stand for."""
+
 def pack_quantized_weight(
     shape: tuple[int, int], packed: NDArray[np.uint8], integers: NDArray[np.uint8], scales: _Floats, /
 ) -> None:

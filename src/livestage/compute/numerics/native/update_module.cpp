@@ -138,6 +138,25 @@ PyObject* quantize_weight(PyObject*, PyObject* arguments) {
   });
 }
 
+PyObject* dequantize_weight(PyObject*, PyObject* arguments) {
+  WeightShape shape;
+  Buffer values, integers, scales;
+  if (!PyArg_ParseTuple(arguments, "O&w*y*y*", parse_shape, &shape, &values, &integers, &scales) ||
+      !values.check_shape("values", shape.output_count, shape.input_count) ||
+      !check_quantized(shape, integers, scales)) {
+    return nullptr;
+  }
+  return run_without_gil([&] {
+    run_ranges(shape.output_count, PANEL_ROWS, [&](int64_t start, int64_t stop) {
+      for (int64_t row = start, count = shape.input_count; row < stop; ++row) {
+        const uint8_t* source = integers.get_bytes() + row * count;
+        float *__restrict target = values.get_floats() + row * count, scale = scales.get_floats()[row];
+        for (int64_t i = 0; i < count; ++i) target[i] = (source[i] - UNSIGNED_OFFSET) * scale;
+      }
+    });
+  });
+}
+
 PyObject* pack_quantized_weight(PyObject*, PyObject* arguments) {
   WeightShape shape;
   Buffer packed, integers, scales;
@@ -161,6 +180,7 @@ PyObject* pack_quantized_weight(PyObject*, PyObject* arguments) {
 PyMethodDef update_methods[] = {
     {"update_parameters", update_image, METH_VARARGS, nullptr},
     {"quantize_int8_weight", quantize_weight, METH_VARARGS, nullptr},
+    {"dequantize_int8_weight", dequantize_weight, METH_VARARGS, nullptr},
     {"pack_quantized_weight", pack_quantized_weight, METH_VARARGS, nullptr},
     {},
 };
