@@ -13,9 +13,11 @@ from livestage.feed.schema import Schema
 from livestage.feed.source import Source, iterate_all_rows
 from livestage.forecasting.dataset import SeriesDataset
 from livestage.forecasting.id_checks import IdMonitor
+from livestage.forecasting.prefetch import prefetch_items
 from livestage.forecasting.series import Series
 from livestage.forecasting.series_store import Observations
 
+MAX_PREFETCHED_READS = 16
 MAX_PENDING_COUNT = 1 << 19
 """Observations are stored this many at a time, since the cost of an insertion follows its series."""
 
@@ -64,8 +66,11 @@ class SeriesCollector:
 
 def collect_source(source: Source, notices: Notices) -> SeriesCollector:
     collector = SeriesCollector(source, notices)
-    for rows in iterate_all_rows(source):
+    source.prepare_schema()
+    pa.default_memory_pool().release_unused()  # The proposer's sample.
+    for rows in prefetch_items(iterate_all_rows(source), MAX_PREFETCHED_READS):
         collector.add_rows(rows)
+    pa.default_memory_pool().release_unused()
     return collector
 
 
