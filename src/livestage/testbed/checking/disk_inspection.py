@@ -30,6 +30,11 @@ class _Member(msgspec.Struct, array_like=True):
     stage: int | None
 
 
+class _MembershipDelta(msgspec.Struct):
+    changed: list[_Member] = []
+    removed: list[str] = []
+
+
 def inspect_worker_disk(node: str, data_directory: Path, time_s: float) -> WorkerDisk:
     """Hash every checkpoint and step record, and leave out those that cannot be decoded."""
     disk = WorkerDisk(node=node, time_s=time_s, checkpoints=[], records=[])
@@ -74,10 +79,16 @@ def inspect_membership(data_directory: Path) -> StoredMembership:
     values = read_store_copy(LocalFileSystem(data_directory))[0].values
     if "data/membership" not in values:
         return StoredMembership(version=0, stages={})
+    delta = _MembershipDelta()
+    if "data/membership_delta" in values:
+        delta = msgspec.msgpack.decode(values["data/membership_delta"], type=_MembershipDelta)
+    base = msgspec.msgpack.decode(values["data/membership"], type=list[_Member])
     stages = {
-        member.name: member.stage
-        for member in msgspec.msgpack.decode(values["data/membership"], type=list[_Member])
-        if member.role in (Role.HOLDER, Role.LEARNER) and member.stage is not None
+        name: member.stage
+        for name, member in {member.name: member for member in base + delta.changed}.items()
+        if name not in delta.removed
+        and member.role in (Role.HOLDER, Role.LEARNER)
+        and member.stage is not None
     }
     version = msgspec.msgpack.decode(values["guard/membership_version"], type=int)
     return StoredMembership(version=version, stages=stages)
