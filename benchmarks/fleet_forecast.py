@@ -113,7 +113,8 @@ def main():
             lost_s = sum(during) - len(during) * statistics.fmean(earlier + later)
             print(
                 f"{precision}: {duration_s:.1f} s; mean step before, during and after "
-                f"{', '.join(f'{item:.2f}' for item in means_s)} s; longest {max(earlier + later):.2f} s alone, "
+                f"{', '.join(f'{item:.2f}' for item in means_s)} s; "
+                f"longest {max(earlier + later):.2f} s alone, "
                 f"{max(during):.2f} s during; lost {lost_s:.1f} s, {lost_s / PERIOD_S:.1%} of {PERIOD_S} s",
                 flush=True,
             )

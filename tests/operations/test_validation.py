@@ -56,7 +56,7 @@ def commit_step(client):
 
 def list_validation_pids(cluster):
     pids = [pid for name in cluster.worker_names for pid in cluster.list_pids(name)]
-    return [pid for pid in pids if read_stat(pid)[POLICY_FIELD_INDEX:][:1] == [str(os.SCHED_IDLE)]]
+    return [pid for pid in pids if read_stat(pid)[POLICY_FIELD_INDEX:][:1] == [str(os.SCHED_BATCH)]]
 
 
 @pytest.mark.cluster

@@ -36,7 +36,7 @@ class Holder:
         )
         image = StateImage(describe_state(b"\0"), memoryview(bytes([flipped_bits])))
         self.machine = SimpleNamespace(
-            view=SimpleNamespace(stage=1, revision=None),
+            view=SimpleNamespace(stage=1, revision=None, downstream=[SimpleNamespace(name="downstream")]),
             session=SimpleNamespace(find_pinned_image=lambda _: image),
         )
         environment = Mock(
@@ -122,6 +122,7 @@ def test_activations_come_from_the_named_source_and_stay_until_they_are_released
 
     overtaken = InferenceRequest(2, InferenceCall.POLL, memoryview(b""))
     assert deliver_message(CLIENT, overtaken) == []
+    assert deliver_message("upstream", ActivationRequest(CLIENT, 5, 3)) == []
     assert deliver_message("downstream", ActivationRequest("operator/2", 5, 3)) == []
     assert deliver_message("downstream", ActivationRequest(CLIENT, 5, 3)) == [
         ("downstream", ActivationResponse(CLIENT, 5, memoryview(join_payloads([b"INPUT"]))))

@@ -47,7 +47,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "update": "Change the code or the settings of the running job.",
         "export": "Write a snapshot of one committed step.",
         "evaluate": "Measure a forecaster snapshot's error on a data set.",
-        "forecast": "Write a forecaster snapshot's next values for each series, as CSV.",
+        "forecast": "Write or serve the next values of each series, from the fleet or a snapshot.",
     },
     "Operate": {
         "safe-to-stop": "Say whether workers, coordinators or etcd members may be stopped now.",

@@ -21,6 +21,7 @@ from livestage.compute.inference import InferenceExecutor
 from livestage.compute.state.images import ImagePool, export_memory, find_shared_memory
 from livestage.compute.state.update_trial import try_update
 from livestage.executor.channel import Channel, ChannelClosedError, Envelope
+from livestage.executor.cores import yield_to_training
 from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_drain_signals
 from livestage.executor.messages import PRESERVED_ERRORS, Failure, ImageReference, Reply, Request
 from livestage.protocol.digests import Buffer
@@ -143,7 +144,7 @@ class _StageServer:
             case "prepare":
                 self._executor.prepare()
             case "prepare_inference":
-                os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))  # Later threads inherit it.
+                yield_to_training()
                 options = msgspec.msgpack.decode(envelope.payload, type=InferenceOptions)
                 self._executor = InferenceExecutor(self._manifest, self._stage, options)
                 self._executor.prepare()

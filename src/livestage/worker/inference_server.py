@@ -98,7 +98,8 @@ class InferenceServer:
             case InferenceRequest() if is_operator(sender):
                 self._handle_request(sender, message)
             case ActivationRequest(client, request_id, source_id) if session and session.peer == client:
-                if (output := session.outputs.get(source_id)) is not None:
+                view, output = self._machine.view, session.outputs.get(source_id)
+                if output is not None and view and any(peer.name == sender for peer in view.downstream):
                     self._environment.send(sender, ActivationResponse(client, request_id, memoryview(output)))
             case ActivationResponse(client, request_id, payload) if session and session.peer == client:
                 call = session.waiting_calls.get(request_id)

@@ -5,6 +5,7 @@ overdue call is repeated on another holder, and only the loss of the activations
 """
 
 import asyncio
+import math
 import statistics
 import time
 from collections import deque
@@ -23,7 +24,7 @@ MAX_CALL_COUNT = 2
 MAX_RETAINED_COUNT = 5
 """A holder's batches, including its calls. A slow stage thus stops the earlier ones."""
 MAX_LOST_CALL_COUNT = 3
-"""Of one batch in one stage. Then the holder that should have sent the input counts as unreachable."""
+"""Of one batch in one stage. Its source then counts as unreachable, unless it has delivered another."""
 DURATION_SAMPLE_COUNT = 32
 
 
@@ -32,8 +33,6 @@ class Stage:
         self.index = index
         self._changed = asyncio.Event()
         self.sessions = [Session(messenger, name, index, self.notify_waiters) for name in holders]
-        self.input_timeout_s = TIMEOUTS.demotion_s
-        """It doubles when it expires, since large activations on a slow link need longer."""
         self.durations_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         self._queue = asyncio.Lock()
 
@@ -69,8 +68,11 @@ class Stage:
     def notify_waiters(self) -> None:
         self._changed.set()
 
-    def estimate_overdue_s(self) -> float:
-        return max(TIMEOUTS.demotion_s, OVERDUE_STEP_FACTOR * statistics.median(self.durations_s or [0.0]))
+    def estimate_overdue_s(self, default_s: float) -> float:
+        """Return when a call takes unusually long, or `default_s` before the stage's first result."""
+        if not self.durations_s:
+            return default_s
+        return max(TIMEOUTS.demotion_s, OVERDUE_STEP_FACTOR * statistics.median(self.durations_s))
 
 
 def _count_calls(session: Session) -> int:
@@ -104,40 +106,41 @@ async def _run_stage(
     running: list[Call] = []
     lost_count = 0
     while True:
-        session: Session | None
-        if running:  # They are overdue. A slow holder keeps its call, and so gets no further one.
-            session = min(stage.list_unused_sessions(calls), key=_count_calls, default=None)
-        else:
+        session: Session | None = None
+        if not running:
             session = await stage.wait_for_session(calls)
+        elif time.monotonic() - running[-1].start_time >= stage.estimate_overdue_s(math.inf) * len(running):
+            # A slow holder keeps its calls, and so gets no further ones.
+            session = min(stage.list_unused_sessions(calls), key=_count_calls, default=None)
         if source is not None and source.session.error is not None:
             for call in running:
                 _release_output(call)
             return None
         if session is not None:
             reference = None if source is None else ActivationSource(source.session.name, source.request_id)
+            input_timeout_s = stage.estimate_overdue_s(TIMEOUTS.trend_s) * 2**lost_count
             call = session.start_call(
-                InferenceCall.FORWARD, batch, stage.input_timeout_s, version=step, spec=spec, source=reference
+                InferenceCall.FORWARD, batch, input_timeout_s, version=step, spec=spec, source=reference
             )
             calls.append(call)
             running.append(call)
         await asyncio.wait(
             [call.result for call in running],
-            timeout=stage.estimate_overdue_s() * 2 ** (len(running) - 1),
+            timeout=TIMEOUTS.silence_s,
             return_when=asyncio.FIRST_COMPLETED,
         )
         for call in [call for call in running if call.result.done()]:
             running.remove(call)
+            sender = (source or call).session
             if not isinstance(error := call.result.result(), LivestageError):
-                stage.durations_s.append(time.monotonic() - call.start_time)
+                sender.delivery_time = time.monotonic()
+                stage.durations_s.append(sender.delivery_time - call.start_time)
                 for other in running:
                     _release_output(other)
                 return call
             _release_output(call)
             if not isinstance(error, AttemptError):
                 raise error
-            if isinstance(error, LostCallError):
-                stage.input_timeout_s = max(
-                    stage.input_timeout_s, 2 * (call.input_deadline - call.start_time)
-                )
-                if (lost_count := lost_count + 1) >= MAX_LOST_CALL_COUNT:
-                    (source or call).session.close(error)
+            lost_count += isinstance(error, LostCallError)
+            if lost_count >= MAX_LOST_CALL_COUNT and sender.delivery_time < calls[0].start_time:
+                sender.close(error)

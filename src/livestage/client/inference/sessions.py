@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -56,6 +57,8 @@ class Session:
         """The version that the holder has pinned for this client."""
         self.error: LivestageError | None = None
         """Why the session has ended."""
+        self.delivery_time = -math.inf
+        """When a call last succeeded whose input came from this holder, or to it in the first stage."""
         self.calls: dict[int, Call] = {}
         self.output_ids: set[int] = set()
         """The `FORWARD` calls whose activations the holder retains, or will once they have finished."""

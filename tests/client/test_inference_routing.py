@@ -1,0 +1,191 @@
+"""The client's routing of batches, against real `InferenceServer`s on a faulty network in virtual time."""
+
+import asyncio
+import random
+from collections import Counter
+from functools import partial
+from types import SimpleNamespace
+
+import pytest
+
+from livestage.client.inference import attempt, routing, sessions
+from livestage.client.inference.attempt import Attempt
+from livestage.client.inference.routing import MAX_RETAINED_COUNT
+from livestage.protocol.inference import (
+    ActivationRequest,
+    ActivationResponse,
+    InferenceCall,
+    InferenceOptions,
+    split_payloads,
+)
+from livestage.protocol.messages import PinRelease, PinRequest, PinResponse
+from livestage.protocol.records import StepSpec
+from livestage.protocol.state import StateImage, describe_state
+from livestage.worker.inference_server import InferenceServer
+
+CLIENT = "operator/1"
+PASS_S = 0.2
+STEP_S = 0.05
+
+
+class VirtualTimeLoop(asyncio.SelectorEventLoop):
+    def __init__(self):
+        super().__init__()
+        self._now, select = 0.0, self._selector.select
+
+        def advance_time(timeout_s):
+            assert timeout_s is not None and self._now < 3600, "the attempt does not end"
+            self._now += timeout_s
+            return select(0)
+
+        self._selector.select = advance_time
+
+    def time(self):
+        return self._now
+
+    def run_in_executor(self, executor, function, *arguments):
+        (future := self.create_future()).set_result(function(*arguments))
+        return future
+
+
+class Holder:
+    """It is its server's environment and executor. A pass appends its stage and its weights' step."""
+
+    def __init__(self, fleet, name, stage):
+        self.fleet, self.name, self.stage, self.pass_s = fleet, name, stage, PASS_S
+        self.pass_count, self.requested_step, self.pinned_step = 0, None, None
+        downstream = [SimpleNamespace(name=item) for item in (*fleet.names, [])[stage + 1]]
+        machine = SimpleNamespace(
+            view=SimpleNamespace(stage=stage, revision=None, downstream=downstream), session=self
+        )
+        self.server = InferenceServer(self, machine, self, len(fleet.names), None)
+        self.get_time, self.send = fleet.loop.time, partial(fleet.transmit, name)
+        self.log_event = self.prepare = self.close = lambda *arguments, **fields: None
+
+    def create_inference_executor(self, *arguments):
+        return self
+
+    def find_pinned_image(self, version):
+        data = memoryview(str(version).encode())
+        return StateImage(describe_state(data), data) if version == self.pinned_step else None
+
+    def load(self, image):
+        self._weights = bytes(image.data)
+
+    def begin_step(self, spec, batch):
+        self._batch, self.pass_count = bytes(batch), self.pass_count + 1
+
+    def forward(self, index, activation):
+        return (bytes(activation) or self._batch) + b" %d@%s" % (self.stage, self._weights)
+
+    def submit(self, lane, function, handle_result, handle_error):
+        result = function()
+        self.fleet.loop.call_later(self.pass_s if result else PASS_S, handle_result, result)
+
+    def handle_message(self, sender, message):
+        if isinstance(message, PinRelease):
+            self.requested_step = self.pinned_step = None
+        elif isinstance(message, PinRequest):
+            self.requested_step = message.min_version
+            self.pinned_step = self.pinned_step if self.pinned_step == message.min_version else None
+            self._offer_pin(message.min_version)
+        else:
+            self.server.handle_message(sender, message)
+
+    def _offer_pin(self, step):
+        if step == self.requested_step and step > self.fleet.get_head():
+            self.fleet.loop.call_later(STEP_S / 2, self._offer_pin, step)
+        elif step == self.requested_step:
+            self.pinned_step = self.pinned_step or self.fleet.get_head()
+            self.send(CLIENT, PinResponse(self.stage, self.pinned_step, None, 0, 0, 0.0))
+
+
+class Fleet:
+    """It is the client's API and environment. A step commits every `STEP_S`."""
+
+    def __init__(self, monkeypatch, stage_count=3, holder_count=3, seed=0):
+        self.loop, self.random = VirtualTimeLoop(), random.Random(seed)
+        for module in (attempt, routing, sessions):
+            monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=self.loop.time))
+        self.names = [[f"{stage}-{index}" for index in range(holder_count)] for stage in range(stage_count)]
+        self.holders = {name: Holder(self, name, int(name[0])) for names in self.names for name in names}
+        self.is_lost, self.crashed, self.max_retained_count = lambda *_: False, set(), 0
+        self.send, self.get_peer_error = partial(self.transmit, CLIENT), lambda name: None
+        self._arrival_times = Counter()
+
+    def set_message_handler(self, handle_message):
+        self._handle_client_message = handle_message
+
+    def get_head(self):
+        return 1 + int(self.loop.time() / STEP_S)
+
+    def get_status(self, timeout_s):
+        stages = [
+            SimpleNamespace(holders=tuple({*names} - self.crashed), learners=()) for names in self.names
+        ]
+        return SimpleNamespace(head=self.get_head() - 1, stages=stages)
+
+    def transmit(self, sender, recipient, message):
+        self.max_retained_count = max(self.max_retained_count, len(getattr(message, "needed_ids", ())))
+        if not (self.crashed & {sender, recipient} or self.is_lost(sender, recipient, message)):
+            link, earliest = (sender, recipient), self.loop.time() + self.random.uniform(0.002, 0.02)
+            self._arrival_times[link] = max(self._arrival_times[link] + 1e-6, earliest)
+            handle = (
+                self._handle_client_message if recipient == CLIENT else self.holders[recipient].handle_message
+            )
+            self.loop.call_at(self._arrival_times[link], handle, sender, message)
+
+    def run_batches(self, batch_count):
+        """Assert that each batch has passed each stage once, at the reported step. Return the duration."""
+        batches = [(StepSpec(index, b"", 1, 1), b"%d" % index) for index in range(batch_count)]
+        run = Attempt(self, self, self.names, 0, 300)
+        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
+            results = runner.run(run.run_batches(0, InferenceOptions(), batches))
+        suffix = b"".join(b" %d@%d" % (stage, run.step) for stage in range(len(self.names)))
+        assert [bytes(*split_payloads(item)) for item in results] == [batch + suffix for _, batch in batches]
+        return self.loop.time()
+
+
+def test_holders_get_batches_in_proportion_to_their_speed(monkeypatch):
+    fleet = Fleet(monkeypatch)
+    fleet.holders["1-0"].pass_s = 4 * PASS_S
+    assert fleet.run_batches(450) < 1.1 * 450 * PASS_S / 2.25
+    assert [fleet.holders[name].pass_count for name in fleet.names[1]] == pytest.approx([50, 200, 200], abs=5)
+    assert fleet.max_retained_count <= MAX_RETAINED_COUNT
+
+
+def test_holder_without_idle_time_delays_only_its_first_batches(monkeypatch):
+    fleet = Fleet(monkeypatch)
+    fleet.holders["1-0"].pass_s = 200
+    assert fleet.run_batches(100) < 100 * PASS_S / 2 + 5
+
+
+def test_long_passes_are_not_repeated(monkeypatch):
+    fleet = Fleet(monkeypatch)
+    for holder in fleet.holders.values():
+        holder.pass_s = 30
+    fleet.run_batches(7)
+    assert sum(holder.pass_count for holder in fleet.holders.values()) == 3 * 7
+
+
+def test_holder_that_no_peer_reaches_is_dropped(monkeypatch):
+    fleet = Fleet(monkeypatch)
+    fleet.is_lost = lambda sender, recipient, message: recipient == "0-1" and sender != CLIENT
+    assert fleet.run_batches(100) < 60
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_lost_messages_and_crashes_change_no_result(monkeypatch, seed):
+    def is_lost(sender, recipient, message):
+        is_pass = getattr(message, "call", None) is InferenceCall.FORWARD
+        is_transfer = isinstance(message, ActivationRequest | ActivationResponse)
+        return (
+            is_pass or is_transfer or fleet.holders["0-0"].pass_count > 3
+        ) and fleet.random.random() < 0.02
+
+    holder_count = 1 + seed % 3
+    fleet = Fleet(monkeypatch, 1 + seed % 4, holder_count, seed)
+    fleet.is_lost = is_lost
+    for name in (name for names in fleet.names for name in fleet.random.sample(names, holder_count - 1)):
+        fleet.loop.call_later(fleet.random.uniform(0, 12), fleet.crashed.add, name)
+    fleet.run_batches(100)
