@@ -254,7 +254,7 @@ class FaultInjector:
         self._add_link_faults("bulk_outage", fault)
 
     def inject_payload_bit_flip(self) -> None:
-        gradient_types = (GradientPayload,) * 2 if self._cluster.settings.data_parallel_size > 1 else ()
+        gradient_types = (GradientPayload,) * 2 if self._cluster.settings.data_parallel_size != 1 else ()
         kind = self._random.choice((ReadResponse, ReadResponse, StreamPayload, *gradient_types))
 
         def flip_once(message: Message) -> Message:
@@ -331,7 +331,7 @@ class FaultInjector:
         if (executor := self._cluster.executors.get(node.name)) and self._are_computations_compared():
             self._log("wrong_output", node=node.name)
             fault, kind = self._random.randbytes(8), "output_fault"
-            if self._cluster.settings.data_parallel_size > 1:
+            if self._cluster.settings.data_parallel_size != 1:
                 kind = self._random.choice((kind, "piece_fault", "sum_fault"))
             setattr(executor, kind, fault)
 

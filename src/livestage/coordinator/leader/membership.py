@@ -128,7 +128,7 @@ class Membership:
             has_proposal=self._revisions.proposal is not None,
             version=state.membership_version + 1,
             unix_time=self._context.environment.get_unix_time(),
-            shard_count=job.data_parallel_size,
+            shard_count=job.max_shard_count,
             leading_count=job.leading_holder_count,
             step_time_s=self._clock.step_latency_s or 0.0,
             has_hosts_for_quorums=self._fleet.has_hosts_for_quorums,
@@ -150,6 +150,8 @@ class Membership:
                 if worker.report is not None:
                     server = roster.servers[worker.member.name]
                     observation.observe_learner(server, worker.report, index, self._committer, state.term)
+        for name, server in roster.servers.items() if roster.is_sharded else ():
+            server.lasting_slowdown = self._assignments.speeds.get_lasting_slowdown(name)
         for name in self._effectiveness.problems.keys() & roster.servers.keys():
             server, report = roster.servers[name], self._fleet.workers[name].report
             server.is_effective = False

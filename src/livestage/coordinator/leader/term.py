@@ -24,7 +24,7 @@ from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.health import Health
 from livestage.coordinator.leader.membership import Membership, MembershipChange
 from livestage.coordinator.leader.migrations import Migrations
-from livestage.coordinator.leader.progress import add_commit
+from livestage.coordinator.leader.progress import add_commit, add_layout
 from livestage.coordinator.leader.reachability import Reachability
 from livestage.coordinator.leader.reruns import Reruns
 from livestage.coordinator.leader.retraining import Retrainer
@@ -275,6 +275,7 @@ class Leader:
             for propose in (
                 self._add_new_plans,
                 self._add_rollback_change,
+                self._add_first_layout,
                 self.controls.add_command,
                 *proposers,
                 self._add_floor,
@@ -294,11 +295,20 @@ class Leader:
     def _add_new_plans(self, draft: Draft) -> bool:
         if not self._add_revision(draft):
             return False
+        progress = replace(self.state.progress, shard_layouts=())
         if self.revisions.can_change_results():
-            self._add_progress(
-                draft, replace(self.state.progress, spike_baselines=Progress().spike_baselines)
-            )
+            progress = replace(progress, spike_baselines=Progress().spike_baselines)
+        self._add_progress(draft, progress)
         self._add_generation(draft)
+        return True
+
+    def _add_first_layout(self, draft: Draft) -> bool:
+        if self.phase is not TermPhase.LEADING or not self.assignments.layouts.is_first_layout_missing:
+            return False
+        draft.counters[schema.MEMBERSHIP_VERSION_KEY] = self.state.membership_version + 1
+        self._add_progress(
+            draft, replace(self.state.progress, shard_layouts=(self.assignments.choose_layout(),))
+        )
         return True
 
     def _add_rollback_change(self, draft: Draft) -> bool:
@@ -324,7 +334,9 @@ class Leader:
 
     def _handle_new_plans(self) -> None:
         self.sequencer.update_reserved_step()
-        self.clock.limit_runnable_steps(get_last_runnable_step(self.state, self.context.job))
+        last_step = get_last_runnable_step(self.state, self.context.job)
+        is_layout_missing = self.assignments.layouts.is_first_layout_missing
+        self.clock.limit_runnable_steps(self.state.head if is_layout_missing else last_step)
         self.committer.discard_votes()
         self.assignments.discard_steps()
         self._views.publish_members()
@@ -337,6 +349,8 @@ class Leader:
         if (record := self.committer.propose_commit()) is not None:
             progress = replace(state.progress, retention_floor=self._compute_retention_floor())
             progress = add_commit(progress, record, self.context.job, state.settings.last_skipped_step)
+            if self.context.job.has_auto_layout:
+                progress = add_layout(progress, self.assignments.choose_layout(), self.context.job)
             draft.counters[schema.HEAD_KEY] = record.step
             draft.puts[get_step_key(schema.COMMIT_PREFIX, record.step)] = encode_value(record)
             self.sequencer.add_commit(draft, record)
@@ -436,7 +450,7 @@ class Leader:
         now = self.context.get_time()
         if self.phase is TermPhase.STARTING and self._can_start(now):
             self.phase = TermPhase.LEADING
-        if self.phase is not TermPhase.LEADING:
+        if self.phase is not TermPhase.LEADING or self.assignments.layouts.is_first_layout_missing:
             return
         last_step = self.compute_upgrade.limit_steps(get_last_runnable_step(self.state, self.context.job))
         while (

@@ -15,6 +15,9 @@ from livestage.protocol.errors import InvariantError
 from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.quorum import QUORUM_SIZE, get_host
 
+MAX_FAST_SLOWDOWN = 2.0
+"""About where a second shard on a fast holder ends a step earlier."""
+
 
 class Failure(NamedTuple):
     """A server's last assignment that ended because of the server."""
@@ -52,7 +55,7 @@ class Server:
     usual_busy_s: float = 0.0
     """A holder's time for one shard and the update, or 0 before it is known."""
     lasting_slowdown: float | None = None
-    """Its time over the last minutes, relative to its stage's fastest holders. Only with shards."""
+    """Its time over the last minutes, relative to its stage's fastest holder. Only with shards."""
     has_shard: bool = False
     """The holder has a shard in a step that views list."""
     is_departing: bool = False
@@ -90,6 +93,11 @@ class Server:
         """Whether the stage can count on this member."""
         has_problem = self.has_disk_error or self.is_stalled or self.is_slow
         return self.is_live and self.member.drain is None and not has_problem
+
+    @property
+    def is_fast(self) -> bool:
+        """True until measurements show otherwise."""
+        return (self.lasting_slowdown or 0.0) <= MAX_FAST_SLOWDOWN
 
     @property
     def is_stateless_learner(self) -> bool:
