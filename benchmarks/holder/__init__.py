@@ -1,0 +1,1 @@
+"""Times one holder's step, for the built-in block and for users' blocks."""
