@@ -29,6 +29,7 @@ class Settings:
     microbatch_count: int = 2
     data_parallel_size: int = 1
     computations_per_shard: int = 2
+    update_delay: int = 0
     row_counts: tuple[int, ...] = (1, 2, 8, 8)
     zone_count: int = 1
     host_worker_count: int = 1
@@ -68,6 +69,19 @@ SLOW_COPIES = Settings(
     link_bytes_per_s=(1e5,),
 )
 ONE_STAGE = replace(SLOW_COPIES, shape=replace(SLOW_COPIES.shape, stage_count=1))
+# A backlog, and a pipeline that one step alone leaves idle for over half of the time.
+OVERLAPPED = Settings(
+    shape=ModelShape(4, 3, False, 64, 0.4, 0),
+    server_count=16,
+    holders_per_stage=4,
+    data_parallel_size=2,
+    update_delay=1,
+    microbatch_count=8,
+    row_counts=(8,),
+    step_period_s=0.05,
+    max_pending_batches=6,
+    max_latency_s=0.03,
+)
 
 
 @contextlib.contextmanager
@@ -112,6 +126,15 @@ def add_shards(settings: Settings, generator: random.Random, computation_count: 
     holder_count = min(9, computation_count * shard_count + generator.choice((0, 0, 1, shard_count)))
     server_count = stage_count * holder_count + generator.randrange(3)
     return replace(settings, holders_per_stage=holder_count, server_count=server_count)
+
+
+def add_update_delay(settings: Settings, generator: random.Random) -> Settings:
+    """Steps overlap only if a batch waits, so most fleets get batches faster than they compute one."""
+    settings, shape = replace(settings, update_delay=1), settings.shape
+    if generator.random() < 0.3:
+        return settings
+    shape = replace(shape, step_compute_s=max(1.0 / shape.stage_count, shape.step_compute_s))
+    return replace(settings, shape=shape, step_period_s=0.05, max_pending_batches=generator.choice((2, 3, 6)))
 
 
 def share_hosts(settings: Settings, generator: random.Random) -> Settings:

@@ -13,7 +13,8 @@ from livestage.feed.notices import Notices
 from livestage.feed.rows import Rows
 from livestage.feed.schema import VALUE_ROLES, Role, Schema
 from livestage.feed.source import Source
-from livestage.forecasting.dataset import SeriesDataset, read_series
+from livestage.forecasting.collector import read_series
+from livestage.forecasting.dataset import SeriesDataset
 from livestage.forecasting.id_checks import IdMonitor
 from livestage.forecasting.options import FORECASTER_MODEL, get_forecaster_options
 from livestage.forecasting.series import FloatArray, Series
@@ -85,6 +86,9 @@ class WindowBatcher(SeriesBatcher):
         """The rows up to the end of the last batch."""
         self._has_submitted = False
         """Then a due batch waits for a trainable series, which a lost state may have yet to read again."""
+
+    def get_model_options(self) -> AnyWindowOptions:
+        return self._model_options
 
     def copy_model(self, other: Self) -> None:
         self._model_options = other._model_options
@@ -163,6 +167,7 @@ class WindowBatcher(SeriesBatcher):
         observations, row_indices = observations.select(is_unknown), row_indices[is_unknown]
         bounds = np.append(np.flatnonzero(np.diff(row_indices, prepend=-1)), len(row_indices))
         later_counts = np.append(0, np.cumsum(counts.mark_later(rows.times[row_indices[bounds[:-1]]])))
+        dataset.check_roles(observations, (len(bounds) - 1) // self.rows_per_batch - 1)
         start = 0
         while start < len(bounds) - 1:
             # Add the fewest rows that can complete a batch. More than are retained would not all count.

@@ -14,6 +14,7 @@ from livestage.protocol.records import Reduction, Revision, Rollback, StageCommi
 from livestage.protocol.revisions import Proposal, ProposalResult
 from livestage.protocol.revocations import RevocationList
 from livestage.protocol.shards import ShardResult, StepAssignment, SumResult
+from livestage.protocol.speeds import HolderSpeed
 from livestage.protocol.state import StateDescriptor
 from livestage.protocol.witness import Position, Witness
 
@@ -150,6 +151,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     coordinator_set_version: int = 0
     step_compute_s: float = 0.0
     """The executor's time in the step of `durable_version`."""
+    speed: HolderSpeed | None = None
     transfer_s: dict[str, float] = {}
     """By source, the mean of a recent step's arrival time less `send_time`. It includes the clock offset."""
     has_reached_neighbors: bool = True
@@ -350,7 +352,7 @@ class Direction(enum.IntEnum):
 
 
 class Subscribe(Message, frozen=True):
-    """Requests the streams of `step` and `step + 1`."""
+    """Requests the streams of `step` and `step + 1`, or a shard's stream of `step` alone if steps overlap."""
 
     source_stage: int
     direction: Direction
@@ -365,11 +367,14 @@ class Subscribe(Message, frozen=True):
     stream: int = MAIN_STREAM
     is_secondary: bool = False
     """The recipient only races with the subscriber's first source."""
+    slot: int = 0
+    """Two overlapping steps have independent subscriptions to a shard's stream, in slots `step % 2`."""
 
 
 class Unsubscribe(Message, frozen=True):
     direction: Direction
     stream: int = MAIN_STREAM
+    slot: int = 0
 
 
 class AnnounceRequest(Message, frozen=True):
@@ -377,6 +382,7 @@ class AnnounceRequest(Message, frozen=True):
     stream: int = MAIN_STREAM
     step: int = 0
     """A worker has a shard's stream of only some steps, so it announces this step alone."""
+    slot: int = 0
 
 
 class Announce(Message, frozen=True):
@@ -391,6 +397,7 @@ class Announce(Message, frozen=True):
     is_waiting_for_input: bool
     """The sender has computed all that it can, so a delay is not its own."""
     stream: int = MAIN_STREAM
+    slot: int = 0
 
 
 class StreamPayload(Message, frozen=True):
@@ -432,6 +439,15 @@ class GradientRequest(Message, frozen=True):
     parts: tuple[GradientPart, ...]
     is_restart: bool
     """Send all of `parts`, whatever was sent before."""
+    raced_parts: tuple[GradientPart, ...] = ()
+    """Expected from another member. The recipient offers the pieces, and the sums, once it has them all."""
+
+
+class GradientOffer(Message, frozen=True):
+    stage: int
+    generation: int
+    step: int
+    parts: tuple[GradientPart, ...]
 
 
 class GradientPayload(Message, frozen=True):
@@ -440,6 +456,8 @@ class GradientPayload(Message, frozen=True):
     step: int
     part: GradientPart
     payload: memoryview
+    send_time: float = 0.0
+    """On the sender's monotonic clock."""
 
 
 class GradientPoll(Message, frozen=True):
@@ -448,12 +466,17 @@ class GradientPoll(Message, frozen=True):
     step: int
     request_count: int
     """Returned in the answer, which then shows whether it precedes the sender's newest requests."""
+    send_time: float = 0.0
+    """Returned in the answer."""
 
 
 class GradientInventory(Message, frozen=True):
     """The answer to a poll: the parts that a request would get at once."""
 
+    step: int
     request_count: int
+    request_time: float
+    send_time: float
     parts: tuple[GradientPart, ...]
 
 

@@ -1,6 +1,7 @@
 """What a worker can send of one step: its streams, and the parts of a sharded step's gradient."""
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from livestage.protocol.digests import Buffer
 from livestage.protocol.messages import MAIN_STREAM, Direction, GradientPart
@@ -8,8 +9,18 @@ from livestage.protocol.records import StepSpec
 from livestage.protocol.schedule import get_shard_microbatches
 from livestage.protocol.streams import PayloadStream
 
+STEP_SLOT_COUNT = 2
+"""The steps that can run at once."""
 StreamPair = tuple[PayloadStream, PayloadStream]
 """Indexed by `Direction`."""
+
+
+class StreamKey(NamedTuple):
+    """Identifies a subscription, or a publication."""
+
+    stream: int
+    direction: Direction
+    slot: int = 0
 
 
 def create_streams() -> StreamPair:
@@ -32,6 +43,7 @@ class StepOutputs:
     """Computed or received."""
 
     def __post_init__(self) -> None:
+        self.has_update_delay = self.spec.full_plan.update_delay > 0
         streams = range(MAIN_STREAM, self.spec.shard_count)
         self._lengths = {stream: len(get_stream_microbatches(self.spec, stream)) for stream in streams}
         self._lengths[MAIN_STREAM] += not self.spec.is_skipped
@@ -39,6 +51,10 @@ class StepOutputs:
     def get_stream_length(self, stream: int) -> int:
         """Return the payload count of the complete stream, in either direction."""
         return self._lengths.get(stream, 0)
+
+    def get_slot(self, stream: int) -> int:
+        """See `Subscribe.slot`. The main stream of a step follows the previous step's, so it needs one."""
+        return self.spec.step % STEP_SLOT_COUNT if self.has_update_delay and stream != MAIN_STREAM else 0
 
     def get_payloads(self, stream: int, direction: Direction) -> list[Buffer]:
         return self.streams[stream][direction].payloads if stream in self.streams else []
