@@ -56,7 +56,7 @@ def randomize_norms(monkeypatch):
         ({}, 1e-5),
         (LARGE_OPTIONS, 0.01),  # Among so many values, the last bit of one changes its int8 level.
         ({"patch_count": 64, "block_count": 6}, 0.01),
-        ({"patch_count": 65}, 0),
+        ({"patch_count": 128}, 0.01),
         ({"attention_width": 40}, 0),
         ({"hidden_width": 31}, 0),
         ({"freeze_feed_forward": True}, 0),

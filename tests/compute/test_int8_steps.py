@@ -10,13 +10,43 @@ from msgspec.structs import replace
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 
+from livestage.cli.main import main
 from livestage.compute.numerics import _native, activate_profile
+from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.step import passes
+from livestage.compute.step.gradients import StageGradients
 from livestage.protocol.batches import encode_batch
+from livestage.protocol.config_files import save_config
 from tests.compute.models import Regressor, create_batch, create_job
 from tests.compute.pipeline import LocalPipeline
 
 WIDTH = 70
+
+
+class Conv1D(nn.Module):
+    """As in GPT-2."""
+
+    def __init__(self, output_count, input_count):
+        super().__init__()
+        self.weight = nn.Parameter(torch.randn(input_count, output_count) / 8)
+        self.bias = nn.Parameter(torch.randn(output_count))
+
+    def forward(self, hidden):
+        return torch.addmm(self.bias, hidden.flatten(0, 1), self.weight).unflatten(0, hidden.shape[:2])
+
+
+class ExemptLinear(nn.Linear):
+    pass
+
+
+class ReverseGradient(torch.autograd.Function):
+    @staticmethod
+    def forward(context, matrix):
+        return matrix.view_as(matrix)
+
+    @staticmethod
+    def backward(context, gradient):
+        return -gradient
 
 
 class Variant(nn.Module):
@@ -25,6 +55,9 @@ class Variant(nn.Module):
         self.kind = kind
         self.first, self.second = nn.Linear(WIDTH, WIDTH), nn.Linear(WIDTH, WIDTH, bias=False)
         self.attention = nn.MultiheadAttention(WIDTH, 2, batch_first=True)
+        if kind in ("conv1d", "table", "exempt"):
+            self.up, self.down = Conv1D(96, WIDTH), Conv1D(WIDTH, 96)
+            self.table, self.exempt = nn.Embedding(WIDTH, WIDTH), ExemptLinear(WIDTH, WIDTH)
         if kind == "tied":
             self.second.weight = self.first.weight
 
@@ -35,6 +68,16 @@ class Variant(nn.Module):
             return checkpoint(lambda values: self.first(values).tanh(), hidden, use_reentrant=False)
         if self.kind == "derivative":
             return torch.autograd.grad(self.first(hidden).tanh().sum(), hidden, create_graph=True)[0]
+        if self.kind == "conv1d":
+            return self.down(self.up(hidden).tanh())
+        if self.kind == "functional":
+            return nn.functional.linear(hidden, self.first.weight, self.second.weight[0]) @ self.second.weight
+        if self.kind == "table":
+            return self.first(hidden + self.table.weight[: hidden.shape[1]]) @ self.table.weight.T
+        if self.kind == "reversed":
+            return hidden @ ReverseGradient.apply(self.first.weight.T)
+        if self.kind == "exempt":
+            return self.exempt(hidden)
         if self.kind == "empty":
             return self.first(hidden) + self.second(hidden[:0]).sum()
         if self.kind == "written":
@@ -48,20 +91,22 @@ class Variant(nn.Module):
 class WideRegressor(Regressor):
     def __init__(self, kind, optimizer):
         super().__init__(optimizer)
-        self.kind, self.allows_microbatch_effects = kind, kind == "derivative"
+        self.kind, self.allows_microbatch_effects = kind, kind in ("derivative", "reversed")
 
     def build_unsplit(self):
         layers = nn.Linear(4, WIDTH), nn.Linear(WIDTH, WIDTH), Variant(self.kind), nn.Linear(WIDTH, 1)
         return nn.Sequential(*layers)
 
 
-def create_pipeline(kind="plain", optimizer="adamw", precision="int8"):
+def create_wide_job(kind, optimizer="adamw", precision="int8"):
     job = create_job(
         stage_count=2, microbatch_count=1 if kind == "written" else 3, kind=kind, optimizer=optimizer
     )
-    return LocalPipeline(
-        replace(job, model=f"{__name__}:WideRegressor", matmul_precision=precision, build_version=UNSET)
-    )
+    return replace(job, model=f"{__name__}:WideRegressor", matmul_precision=precision, build_version=UNSET)
+
+
+def create_pipeline(kind="plain", optimizer="adamw", precision="int8"):
+    return LocalPipeline(create_wide_job(kind, optimizer, precision))
 
 
 def load_version(pipeline, source):
@@ -96,8 +141,48 @@ def test_gradients_approximate_those_of_float32(kind):
         assert (actual_gradient - expected_gradient).norm() <= 0.04 * expected_gradient.norm()
 
 
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-5), ("int8", 0.04)])
+@pytest.mark.parametrize(
+    ("kind", "int8_names"),
+    [
+        ("conv1d", {"up", "down"}),
+        ("functional", {"first", "second"}),
+        ("table", {"first", "table"}),
+        ("reversed", set()),
+        ("exempt", set()),
+    ],
+)
+def test_products_are_recognized_by_their_operator(monkeypatch, kind, int8_names, precision, tolerance):
+    pipeline, used_ids = create_pipeline(kind, precision=precision), set()
+    quantize_weight = QuantizedWeights.quantize_weight
+
+    def record_weight(cache, weight):
+        used_ids.add(id(weight))
+        return quantize_weight(cache, weight)
+
+    monkeypatch.setattr(QuantizedWeights, "quantize_weight", record_weight)
+    actual = compute_gradients(pipeline)
+    (variant,) = (item for item in pipeline.executors[1].module.modules() if isinstance(item, Variant))
+    names = {name.partition(".")[0] for name, item in variant.named_parameters() if id(item) in used_ids}
+    assert names == (int8_names if precision == "int8" else set())
+    monkeypatch.setattr(StageGradients, "add_products", lambda *arguments: None)
+    expected = compute_gradients(create_pipeline(kind, precision="float32"))
+    for actual_gradient, expected_gradient in zip(actual, expected, strict=True):
+        assert (actual_gradient - expected_gradient).norm() <= tolerance * expected_gradient.norm()
+
+
+@pytest.mark.parametrize(("kind", "share"), [("conv1d", "98%"), ("exempt", "48%")])
+def test_check_prints_the_share_of_int8(tmp_path, capsys, kind, share):
+    """The float32 part is 5 x 70 weights in the outer layers, and 70 x 70 in an exempt one."""
+    save_config(tmp_path / "job.toml", create_wide_job(kind))
+    with pytest.raises(SystemExit, match="0"):
+        main(["check", str(tmp_path / "job.toml")])
+    assert f"\n{share} of the arithmetic" in capsys.readouterr().out
+
+
 def test_narrow_layers_keep_the_bits_of_float32(monkeypatch):
     monkeypatch.setattr(passes, "are_fast_operators_enabled", ContextVar("unused"))  # Keeps PyTorch's GELU.
+    monkeypatch.setattr(_native, "set_operator_splitting", lambda is_enabled: False)
     pipelines = [
         LocalPipeline(replace(create_job(width=31), matmul_precision=item)) for item in ("int8", "float32")
     ]
@@ -108,7 +193,7 @@ def test_narrow_layers_keep_the_bits_of_float32(monkeypatch):
 
 @pytest.mark.usefixtures("select_core_count")
 @pytest.mark.parametrize("optimizer", ["adamw", "sgd"])
-@pytest.mark.parametrize("kind", ["plain", "tied", "written"])
+@pytest.mark.parametrize("kind", ["plain", "tied", "written", "conv1d", "table"])
 def test_step_has_the_same_bits_after_an_update_a_load_and_an_abort(kind, optimizer):
     running, reloaded = create_pipeline(kind, optimizer), create_pipeline(kind, optimizer)
     for step in range(5):

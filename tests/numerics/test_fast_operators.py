@@ -10,7 +10,7 @@ import torch
 from torch.nn import functional
 
 from livestage.compute.numerics import _native, activate_profile
-from livestage.compute.numerics.fast_operators import are_fast_operators_enabled
+from livestage.compute.numerics.fast_operators import are_fast_operators_enabled, is_long_attention_enabled
 from livestage.compute.numerics.threaded_operators import install_threaded_operators
 
 compute_attention = functional.scaled_dot_product_attention
@@ -28,11 +28,12 @@ def read_bits(tensors):
     return b"".join(tensor.numpy().tobytes() for tensor in tensors)
 
 
-def compute_fast_results(function, inputs):
+def compute_fast_results(function, inputs, is_legacy=False):
     """Also check that every form and core count gives the same bits."""
     install_threaded_operators()
     context = contextvars.copy_context()
     context.run(are_fast_operators_enabled.set, True)
+    context.run(is_long_attention_enabled.set, not is_legacy)
     runs = []
     for form, core_count in itertools.product(_native.list_kernel_forms(), (1, 3)):
         activate_profile(core_count)
@@ -72,6 +73,18 @@ def test_attention_is_accurate(length, width, scale):
     assert read_bits(results) != read_bits(compute_results(function, inputs))
 
 
+@pytest.mark.parametrize(("length", "width"), [(1, 16), (17, 16), (33, 48), (128, 64), (203, 32)])
+@pytest.mark.parametrize(("is_causal", "key_head_count"), [(False, 6), (True, 6), (True, 2), (False, 1)])
+def test_long_causal_and_grouped_attention_is_accurate(length, width, is_causal, key_head_count):
+    torch.manual_seed(0)
+    inputs = [
+        torch.randn(2, length, count, width).transpose(1, 2) for count in (6, key_head_count, key_head_count)
+    ]
+    function = partial(compute_attention, is_causal=is_causal, enable_gqa=True)
+    results = assert_accurate(function, inputs, 2e-5)
+    assert length == 1 or read_bits(results) != read_bits(compute_results(function, inputs))
+
+
 @pytest.mark.parametrize("value", [math.inf, -math.nan])
 @pytest.mark.parametrize("index", range(3))
 def test_non_finite_value_stays_in_its_head(value, index):
@@ -84,15 +97,17 @@ def test_non_finite_value_stays_in_its_head(value, index):
 
 
 @pytest.mark.parametrize(
-    ("function", "shape"),
+    ("function", "shape", "is_legacy"),
     [
-        (partial(functional.gelu, approximate="tanh"), (1, 50)),
-        (partial(compute_attention, is_causal=True), (3, 1, 2, 8, 16)),
-        (partial(compute_attention, attn_mask=torch.eye(8)), (3, 1, 2, 8, 16)),
-        (compute_attention, (3, 1, 2, 65, 16)),
-        (compute_attention, (3, 1, 2, 8, 20)),
+        (partial(functional.gelu, approximate="tanh"), (1, 50), False),
+        (partial(compute_attention, is_causal=True), (3, 1, 2, 8, 16), True),
+        (partial(compute_attention, attn_mask=torch.eye(8)), (3, 1, 2, 8, 16), False),
+        (compute_attention, (3, 1, 2, 65, 16), True),
+        (compute_attention, (3, 1, 1, 2049, 16), False),
+        (compute_attention, (3, 1, 2, 8, 20), False),
     ],
 )
-def test_other_arguments_keep_the_bits_of_pytorch(function, shape):
+def test_other_arguments_keep_the_bits_of_pytorch(function, shape, is_legacy):
     inputs = torch.randn(shape)
-    assert read_bits(compute_fast_results(function, inputs)) == read_bits(compute_results(function, inputs))
+    results = compute_fast_results(function, inputs, is_legacy)
+    assert read_bits(results) == read_bits(compute_results(function, inputs))

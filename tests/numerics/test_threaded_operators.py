@@ -9,7 +9,7 @@ import pytest
 import torch
 from torch.nn import functional
 
-from livestage.compute.numerics import activate_profile
+from livestage.compute.numerics import _native, activate_profile
 
 ACTIVATIONS = {
     "gelu": functional.gelu,
@@ -43,6 +43,32 @@ def test_activations(name):
         values = 3 * torch.randn(shape, dtype=generator.choice([torch.float32] * 3 + [torch.float64]))
         values = generator.choice([values, values, values, values.T, values[:, 1:], values[1:]])
         assert_equal_bits_on_any_core_count(ACTIVATIONS[name], values)
+
+
+def apply_split_operators(values, weight):
+    hidden = functional.layer_norm(values, weight.shape, weight, weight / 3).tanh() - values.sigmoid()
+    hidden = hidden * (hidden.pow(2).mean(-1, keepdim=True) + 1).rsqrt() / weight.double()
+    hidden = torch.cat([-hidden[:, 7:], hidden[:, :7].relu()], 1).where(values > 0, 2 * values.clone())
+    return hidden.softmax(0) + hidden.log_softmax(1) + hidden.sum(0) + hidden[3]
+
+
+@pytest.mark.parametrize("shape", [(97, 1501), (4001, 67)])
+def test_split_operators(shape):
+    torch.manual_seed(0)
+    inputs = [torch.randn(shape).requires_grad_(), torch.randn(shape[1]).exp().requires_grad_()]
+
+    def compute_gradients():
+        return torch.autograd.grad(apply_split_operators(*inputs).square().mean(), inputs)
+
+    expected = compute_gradients()
+    _native.set_operator_splitting(True)
+    try:
+        assert_equal_bits_on_any_core_count(apply_split_operators, *inputs)
+        gradients = compute_gradients()
+    finally:
+        _native.set_operator_splitting(False)
+    torch.testing.assert_close(gradients, expected, rtol=1e-3, atol=1e-4)
+    assert not all(map(torch.equal, gradients, expected))  # The parts' sums are rounded separately.
 
 
 @pytest.mark.parametrize("variant", ["plain", "causal", "masked", "grouped"])

@@ -122,6 +122,9 @@ def _print_report(profile: "JobProfile", estimate: FleetEstimate, disk_sizes: li
             f"{decimal(disk_sizes[index]):>10}  {decimal(stage.activation_bytes):>11}  "
             f"{stage.compute_s * 1000:>7.1f} ms  {', '.join(stage.output_shapes) or 'loss'}"
         )
+    if count := sum(stage.operation_count for stage in profile.stages):
+        share = sum(stage.int8_operation_count for stage in profile.stages) / count
+        print(f"\n{share:.0%} of the arithmetic in products, convolutions and attention runs in int8.")
     if stage_layers := profile.manifest.config.stage_layers:
         print(f"\n{'stage':>5}  layers")
         for index, layers in enumerate(stage_layers):

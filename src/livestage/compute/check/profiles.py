@@ -49,6 +49,9 @@ class StageProfile(StageCosts, frozen=True, kw_only=True):
     """The reads of a clock or the like for which the stage computes each step twice."""
     evaluation_modules: list[str] = []
     """The submodules that stay in evaluation mode."""
+    operation_count: int = 0
+    int8_operation_count: int = 0
+    """In an int8 job, the operations in one forward pass's products, and those of them in int8."""
 
 
 class MicrobatchSample(Struct, frozen=True, kw_only=True):

@@ -15,6 +15,9 @@ def set_thread_count(thread_count: int, /) -> None:
 def set_part_count(part_count: int, /) -> None:
     """Make PyTorch split the calling thread's operators into parts for the native threads. 0 ends that."""
 
+def set_operator_splitting(is_enabled: bool, /) -> bool:
+    """See `native/split_operators.cpp`. Applies to the calling thread, and returns the previous setting."""
+
 def encode_boundary(address: int, count: int, payload: memoryview, /) -> bool:
     """Encode `count` float32 values at `address`. Return false for a NaN or a magnitude above 8192."""
 
@@ -64,11 +67,12 @@ def wake_threads() -> None:
 def compute_gelu(results: _Floats, inputs: _Floats, gradients: _Floats = ..., /) -> None:
     """Store GELU of `inputs` or, with `gradients`, its derivative times those."""
 
-def compute_attention(arrays: list[_Floats], log_sums: _Floats, scale: float, /) -> None:
+def compute_attention(arrays: list[_Floats], log_sums: _Floats, scale: float, is_causal: bool, /) -> None:
     """Each array has the shape [rows, heads, tokens, width]. The first three are the query, key and value.
 
     With four arrays, store the output in the last, and store `log_sums`. With seven, the fourth is the
-    output's gradient, and the last three get the gradients of the first three.
+    output's gradient, and the last three get the gradients of the first three. The key and the value may
+    have fewer heads than the other arrays.
     """
 
 def compute_dense_block(
@@ -106,18 +110,24 @@ def pack_quantized_weight(
 ) -> None:
     """After `quantize_int8_weight`, this gives the result of `pack_int8_weight`."""
 
-def compute_int8_output(
-    shape: tuple[int, int], packed: NDArray[np.uint8], inputs: _Floats, bias: _Floats, outputs: _Floats, /
+def compute_int8_product(
+    shape: tuple[int, int],
+    packed: NDArray[np.uint8],
+    is_transposed: bool,
+    inputs: _Floats,
+    bias: _Floats,
+    outputs: _Floats,
+    /,
 ) -> None:
-    """Write `inputs @ weight.T + bias` to `outputs`. `bias` may be empty."""
-
-def compute_int8_input_gradient(
-    shape: tuple[int, int], packed: NDArray[np.uint8], output_gradients: _Floats, input_gradients: _Floats, /
-) -> None:
-    """Write `output_gradients @ weight` to `input_gradients`."""
+    """Write `inputs @ (weight if is_transposed else weight.T) + bias` to `outputs`. `bias` may be empty."""
 
 def pack_int8_weight_gradient(
-    shape: tuple[int, int], output_gradients: list[_Floats], inputs: list[_Floats], bias_gradient: _Floats, /
+    shape: tuple[int, int],
+    output_gradients: list[_Floats],
+    inputs: list[_Floats],
+    is_transposed: bool,
+    bias_gradient: _Floats,
+    /,
 ) -> object:
     """Quantize the rows in two lists, and return them as `operands`. Write `bias_gradient`."""
 

@@ -1,4 +1,4 @@
-"""Native float32 kernels for GELU and short attention, which replace PyTorch's in int8 steps.
+"""Native float32 kernels for GELU and attention, which replace PyTorch's in int8 steps.
 
 They are as accurate as PyTorch's, but round differently, and logged float32 steps must keep their bits. Each
 kernel has its operator's signature, and returns `None` for arguments that it does not support. Logged int8
@@ -14,10 +14,13 @@ from torch import Tensor
 
 from livestage.compute.numerics import _native
 
-MAX_ATTENTION_LENGTH, MAX_HEAD_WIDTH, HEAD_WIDTH_MULTIPLE = 64, 128, 16
+MAX_ATTENTION_LENGTH, MAX_HEAD_WIDTH, HEAD_WIDTH_MULTIPLE = 2048, 128, 16
 """As in `native/fast_operators.h`."""
 
 are_fast_operators_enabled = ContextVar("are_fast_operators_enabled", default=False)
+is_long_attention_enabled = ContextVar("is_long_attention_enabled", default=False)
+"""Before `compute_version` 3, attention was not causal, had no shared heads, and had the following limit."""
+MAX_LEGACY_ATTENTION_LENGTH = 64
 
 
 def _compute_gelu(input: Tensor, gradient: Tensor | None = None, approximate: str = "none") -> Tensor | None:
@@ -36,22 +39,29 @@ def _compute_gelu_gradient(gradient: Tensor, input: Tensor, approximate: str = "
     return _compute_gelu(input, gradient, approximate)
 
 
-def _is_short_attention(query: Tensor, key: Tensor, value: Tensor) -> bool:
+def _supports_attention(query: Tensor, key: Tensor, value: Tensor, is_causal: bool) -> bool:
     return (
         query.dtype is key.dtype is value.dtype is torch.float32
-        and (shape := query.shape) == key.shape == value.shape
-        and len(shape) == 4
-        and 0 not in shape
-        and shape[2] <= MAX_ATTENTION_LENGTH
+        and len(shape := query.shape) == 4
+        and (key_shape := key.shape) == value.shape
+        and 0 not in (*shape, *key_shape)
+        and (shape[0], shape[1] % key_shape[1], *shape[2:]) == (key_shape[0], 0, *key_shape[2:])
+        and (
+            shape[2] <= MAX_ATTENTION_LENGTH
+            if is_long_attention_enabled.get()
+            else shape[2] <= MAX_LEGACY_ATTENTION_LENGTH and shape == key_shape and not is_causal
+        )
         and shape[3] <= MAX_HEAD_WIDTH
         and shape[3] % HEAD_WIDTH_MULTIPLE == 0
     )
 
 
-def _run_attention_kernel(tensors: list[Tensor], log_sums: Tensor, scale: float | None) -> None:
+def _run_attention_kernel(
+    tensors: list[Tensor], log_sums: Tensor, scale: float | None, is_causal: bool
+) -> None:
     arrays = [(item if item.stride(3) == 1 else item.contiguous()).numpy(force=True) for item in tensors]
     scale = 1 / math.sqrt(arrays[0].shape[3]) if scale is None else scale
-    _native.compute_attention(arrays, log_sums.contiguous().numpy(force=True), scale)
+    _native.compute_attention(arrays, log_sums.contiguous().numpy(force=True), scale, is_causal)
 
 
 def _compute_attention(
@@ -63,13 +73,13 @@ def _compute_attention(
     attn_mask: Tensor | None = None,
     scale: float | None = None,
 ) -> tuple[Tensor, Tensor] | None:
-    if dropout_p or is_causal or attn_mask is not None or not _is_short_attention(query, key, value):
+    if dropout_p or attn_mask is not None or not _supports_attention(query, key, value, is_causal):
         return None
     _, head_count, length, width = shape = query.shape
     # With these strides, which are PyTorch's, merging the heads needs no copy.
     output = query.new_empty_strided(shape, (length * head_count * width, width, head_count * width, 1))
     log_sums = query.new_empty(shape[:3])
-    _run_attention_kernel([query, key, value, output], log_sums, scale)
+    _run_attention_kernel([query, key, value, output], log_sums, scale, is_causal)
     return output, log_sums
 
 
@@ -85,10 +95,12 @@ def _compute_attention_gradients(
     attn_mask: Tensor | None = None,
     scale: float | None = None,
 ) -> tuple[Tensor, ...] | None:
-    if dropout_p or is_causal or attn_mask is not None or not _is_short_attention(query, key, value):
+    if dropout_p or attn_mask is not None or not _supports_attention(query, key, value, is_causal):
         return None
     results = [query.new_empty(query.shape) for _ in range(3)]
-    _run_attention_kernel([query, key, value, gradient, *results], log_sums, scale)
+    _run_attention_kernel([query, key, value, gradient, *results], log_sums, scale, is_causal)
+    if key.shape != query.shape:
+        results[1:] = (torch.unflatten(item, 1, (key.shape[1], -1)).sum(2) for item in results[1:])
     return tuple(results)
 
 

@@ -14,6 +14,7 @@ from livestage.storage.files import allocate_buffer
 
 PANEL_ROW_COUNT = 16
 """`PANEL_ROWS` in `native/int8_kernels.h`: the rows of a weight that are packed together."""
+_NO_BIAS = np.empty(0, np.float32)
 
 
 class QuantizedWeight:
@@ -43,35 +44,42 @@ class QuantizedWeight:
             _native.pack_quantized_weight(self._shape, self._packed, integers.numpy(), scales.numpy())
             self.is_stale = False
 
-    def compute_output(self, input: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
-        """Return `input @ weight.T + bias`."""
-        output = input.new_empty((*input.shape[:-1], self._shape[0]))
-        bias_array = np.empty(0, np.float32) if bias is None else _read_array(bias)
-        _native.compute_int8_output(self._shape, self._packed, _read_array(input), bias_array, output.numpy())
+    def compute_output(
+        self, input: torch.Tensor, bias: torch.Tensor | None, is_transposed: bool = False
+    ) -> torch.Tensor:
+        """Return `input @ weight.T + bias` or, with `is_transposed`, `input @ weight + bias`."""
+        output = input.new_empty((*input.shape[:-1], self._shape[is_transposed]))
+        bias_array = _NO_BIAS if bias is None else _read_array(bias)
+        _native.compute_int8_product(
+            self._shape, self._packed, is_transposed, _read_array(input), bias_array, output.numpy()
+        )
         return output
 
-    def compute_input_gradient(self, output_gradient: torch.Tensor) -> torch.Tensor:
-        """Return `output_gradient @ weight`."""
-        result = output_gradient.new_empty((*output_gradient.shape[:-1], self._shape[1]))
-        _native.compute_int8_input_gradient(
-            self._shape, self._packed, _read_array(output_gradient), result.numpy()
-        )
-        return result
+    def compute_input_gradient(
+        self, output_gradient: torch.Tensor, is_transposed: bool = False
+    ) -> torch.Tensor:
+        return self.compute_output(output_gradient, None, not is_transposed)
 
 
 class WeightGradient:
-    """`output_gradients.T @ inputs`, kept as its quantized operands.
+    """`output_gradients.T @ inputs` or, with `is_transposed`, its transpose, kept as its quantized operands.
 
     The bits depend on the sequence of rows, and not on its division into tensors.
     """
 
-    def __init__(self, output_gradients: Sequence[torch.Tensor], inputs: Sequence[torch.Tensor]) -> None:
+    def __init__(
+        self,
+        output_gradients: Sequence[torch.Tensor],
+        inputs: Sequence[torch.Tensor],
+        is_transposed: bool = False,
+    ) -> None:
         shape = output_gradients[0].shape[-1], inputs[0].shape[-1]
         self.bias_gradient = inputs[0].new_empty(shape[0])
         self.operands = _native.pack_int8_weight_gradient(
             shape,
             list(map(_read_array, output_gradients)),
             list(map(_read_array, inputs)),
+            is_transposed,
             self.bias_gradient.numpy(),
         )
 
@@ -85,9 +93,10 @@ def compute_parameter_gradients(
     inputs: Sequence[torch.Tensor],
     out: torch.Tensor,
     accumulate: bool,
+    is_transposed: bool = False,
 ) -> torch.Tensor:
     """Write the `WeightGradient` to `out`, and return the bias's gradient."""
-    gradient = WeightGradient(output_gradients, inputs)
+    gradient = WeightGradient(output_gradients, inputs, is_transposed)
     gradient.write_values(out, accumulate)
     return gradient.bias_gradient
 

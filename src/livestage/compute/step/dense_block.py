@@ -13,7 +13,7 @@ from torch import Tensor, nn
 
 from livestage.compute.model import PipelineModel
 from livestage.compute.numerics import _native
-from livestage.compute.numerics.fast_operators import HEAD_WIDTH_MULTIPLE, MAX_ATTENTION_LENGTH
+from livestage.compute.numerics.fast_operators import HEAD_WIDTH_MULTIPLE
 from livestage.compute.step.linear import MIN_INT8_FEATURE_COUNT, DeferredLinear
 
 
@@ -23,9 +23,10 @@ def is_built_in_forecaster(model: PipelineModel) -> bool:
 
 
 class FusedBlock:
-    def __init__(self, block: Any, layers: list[DeferredLinear]) -> None:
+    def __init__(self, block: Any, layers: list[DeferredLinear], max_length: int) -> None:
         """`layers` are the input and output layers of the attention, and then those of the feed-forward."""
         self._layers = layers
+        self._max_length = max_length
         self._head_count: int = block.attention.head_count
         self._attention_width, self._hidden_width = layers[1].weight.shape[1], layers[3].weight.shape[1]
         self._norm_parameters = block.norm.weight, block.norm.bias
@@ -33,7 +34,7 @@ class FusedBlock:
         self._run_unfused = block.forward
 
     def supports_input(self, input: Tensor) -> bool:
-        return self._layers[0].mode.quantized_weights is not None and input.shape[1] <= MAX_ATTENTION_LENGTH
+        return self._layers[0].mode.quantized_weights is not None and input.shape[1] <= self._max_length
 
     def run_with_autograd(self, hidden: Tensor) -> Any:
         if not self.supports_input(hidden):
@@ -82,7 +83,9 @@ class FusedBlock:
         _native.compute_dense_block(weights, arrays, tensors[0].shape, *sizes, self._epsilon, owner)
 
 
-def fuse_dense_blocks(module: nn.Module, deferred_layers: Iterable[DeferredLinear]) -> list[FusedBlock]:
+def fuse_dense_blocks(
+    module: nn.Module, deferred_layers: Iterable[DeferredLinear], max_length: int
+) -> list[FusedBlock]:
     """`module` is a stage of the built-in forecaster. Return its fused blocks if it has no other layer."""
     int8_layers = {
         layer.weight: layer for layer in deferred_layers if min(layer.weight.shape) >= MIN_INT8_FEATURE_COUNT
@@ -95,7 +98,7 @@ def fuse_dense_blocks(module: nn.Module, deferred_layers: Iterable[DeferredLinea
             and all(weight in int8_layers for weight in weights)
             and weights[1].shape[1] % HEAD_WIDTH_MULTIPLE == 0
         ):
-            fused_blocks.append(FusedBlock(block, [int8_layers[weight] for weight in weights]))
+            fused_blocks.append(FusedBlock(block, [int8_layers[weight] for weight in weights], max_length))
             vars(block)["forward"] = functools.partial(FusedBlock.run_with_autograd, fused_blocks[-1])
     return fused_blocks if len(fused_blocks) == len(children) else []
 

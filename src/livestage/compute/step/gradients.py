@@ -15,18 +15,24 @@ from torch import nn
 from torch.overrides import TorchFunctionMode, redispatch_function
 
 from livestage.compute.numerics import compute_squared_norm
+from livestage.compute.numerics.fast_operators import MAX_LEGACY_ATTENTION_LENGTH
 from livestage.compute.numerics.int8 import WeightGradient
 from livestage.compute.partition.tied_parameters import TiedPayloads, find_tied_parameters
 from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.step.dense_block import FusedBlock, fuse_dense_blocks
 from livestage.compute.step.flat_gradient import FlatGradient
 from livestage.compute.step.gradient_codec import BLOCK_ELEMENT_COUNT
-from livestage.compute.step.linear import DeferredLinear, LinearMode
+from livestage.compute.step.linear import MIN_INT8_FEATURE_COUNT, DeferredLinear, LinearMode
+from livestage.compute.step.parameter_products import (
+    ProductKey,
+    create_product_key,
+    install_product_operators,
+)
 from livestage.protocol.job import BoundaryBits
 
 
 class StageGradients:
-    """Replaces the `forward` of each `nn.Linear` and `nn.MultiheadAttention`. Other layers use autograd."""
+    """Replaces the `forward` of each `nn.Linear` and `nn.MultiheadAttention`. `products` has the rest."""
 
     def __init__(self, module: nn.Module) -> None:
         self.mode = LinearMode()
@@ -41,6 +47,8 @@ class StageGradients:
         self.direct_blocks: list[FusedBlock] = []
         """All layers of the stage, if its int8 passes need neither model code nor autograd."""
         self._layers: list[DeferredLinear] = []
+        self.products: dict[ProductKey, DeferredLinear] = {}
+        """The layers for the products that model code may compute with a weight. Most stay unused."""
         for layer in module.modules():
             if "forward" in vars(layer):
                 continue
@@ -60,8 +68,21 @@ class StageGradients:
         self._layers.append(DeferredLinear(weight, bias, self.mode))
         return self._layers[-1]
 
-    def fuse_forecaster_blocks(self, module: nn.Module) -> None:
-        self.direct_blocks = fuse_dense_blocks(module, self._layers)
+    def fuse_forecaster_blocks(
+        self, module: nn.Module, max_length: int = MAX_LEGACY_ATTENTION_LENGTH
+    ) -> None:
+        self.direct_blocks = fuse_dense_blocks(module, self._layers, max_length)
+
+    def add_products(self, module: nn.Module) -> None:
+        """Fill `products`. Their order is that of the additions to a shared gradient, so it is fixed here."""
+        install_product_operators()
+        for weight, bias in _list_matrices(module):
+            for is_transposed in False, True:
+                has_bias = bias is not None and bias.shape == (weight.shape[is_transposed],)
+                for item in (None, bias) if has_bias else (None,):
+                    layer = DeferredLinear(weight, item, self.mode, is_transposed)
+                    self.products.setdefault(create_product_key(weight, item, is_transposed), layer)
+        self._layers += self.products.values()
 
     def select_layers(self) -> None:
         """Leave to autograd the layers that `create_optimizer` has frozen or given hooks."""
@@ -75,9 +96,10 @@ class StageGradients:
         """Select int8 products, or float32 ones with `None`.
 
         Entries are added here, so that a learner, which replays only updates, has them at its first pass.
+        A weight of `products` gets its entry at its first use, because it may be no operand of any product.
         """
         self.mode.quantized_weights = quantized_weights
-        for layer in self._layers:
+        for layer in self._layers[: len(self._layers) - len(self.products)]:
             if layer.is_selected and layer.quantized_weights is not None:
                 layer.quantized_weights.reserve_entry(layer.weight)
 
@@ -152,7 +174,7 @@ class StageGradients:
             if (weight := layer.weight) in parameters or layer.bias in parameters:
                 is_only_term = use_counts[weight] == 1 and weight.grad is None
                 is_packable = is_only_term and weight.shape[1] % BLOCK_ELEMENT_COUNT == 0
-                is_packable = is_packable and not (needs_zeros and layer.has_unused_input())
+                is_packable = is_packable and not (needs_zeros and layer.has_zero_column())
                 if is_packable and (gradient := layer.pack_gradient()) is not None:
                     self.packed_gradients[weight] = gradient
                 else:
@@ -181,6 +203,27 @@ def _is_deferrable(parameter: nn.Parameter) -> bool:
         and parameter.numel() > 0
         and not parameter._backward_hooks
     )
+
+
+def _list_matrices(module: nn.Module) -> list[tuple[nn.Parameter, nn.Parameter | None]]:
+    """Return each large weight with its module's bias. A plain subclass of `nn.Linear` exempts its weight."""
+    exempt_ids = {
+        id(layer._parameters.get("weight"))
+        for layer in module.modules()
+        if type(layer) is not nn.Linear and type(layer).forward is nn.Linear.forward
+    }
+    return [
+        (
+            weight,
+            bias if (bias := layer._parameters.get("bias")) is not None and _is_deferrable(bias) else None,
+        )
+        for layer in module.modules()
+        for weight in layer.parameters(recurse=False)
+        if _is_deferrable(weight)
+        and weight.ndim == 2
+        and min(weight.shape) >= MIN_INT8_FEATURE_COUNT
+        and id(weight) not in exempt_ids
+    ]
 
 
 def _run_linear(layer: nn.Linear, deferred: DeferredLinear, input: torch.Tensor) -> torch.Tensor:

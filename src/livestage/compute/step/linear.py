@@ -1,7 +1,7 @@
 """A linear layer's three products. The weight gradient's is deferred, and covers all microbatches."""
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -33,12 +33,18 @@ class LinearMode:
     """Autograd and model code may write to an input or an output gradient before its deferred product."""
     quantized_weights: QuantizedWeights | None = None
     """Set in a step whose `matmul_precision` is "int8"."""
+    is_multiplying: bool = False
+    """True during a layer's own float32 product, which `parameter_products` must leave alone."""
     recent_gradients: list[tuple[list[torch.Tensor], int]] = field(default_factory=list)
     """The list and index of each output gradient that the current backward pass has saved."""
 
 
 class DeferredLinear:
-    def __init__(self, weight: nn.Parameter, bias: nn.Parameter | None, mode: LinearMode) -> None:
+    def __init__(
+        self, weight: nn.Parameter, bias: nn.Parameter | None, mode: LinearMode, is_transposed: bool = False
+    ) -> None:
+        """With `is_transposed`, `weight` has a row for each input feature, as in GPT-2's `Conv1D`."""
+        self.is_transposed = is_transposed
         self.mode = mode
         self.is_selected = True
         self.inputs: list[torch.Tensor] = []
@@ -56,22 +62,39 @@ class DeferredLinear:
         """`None` if this layer's products are float32."""
         return self.mode.quantized_weights if min(self.weight.shape) >= MIN_INT8_FEATURE_COUNT else None
 
+    def supports_input(self, input: torch.Tensor) -> bool:
+        weight, bias = self.weight, self.bias
+        return (
+            self.is_selected
+            and not self.mode.is_multiplying
+            and (not self.mode.is_exact or (weight.requires_grad and (bias is None or bias.requires_grad)))
+            and input.dtype is torch.float32
+            and input.layout == torch.strided
+            and not torch.is_autocast_enabled("cpu")
+            and not torch._C._are_functorch_transforms_active()
+        )
+
     def compute_output(
         self, input: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None
     ) -> torch.Tensor:
-        if (
-            not self.is_selected
-            or weight is not self.weight
-            or bias is not self.bias
-            or (self.mode.is_exact and not (weight.requires_grad and (bias is None or bias.requires_grad)))
-            or input.dtype is not torch.float32
-            or input.layout != torch.strided
-            or torch.is_autocast_enabled("cpu")
-            or torch._C._are_functorch_transforms_active()
-        ):
-            return nn.functional.linear(input, weight, bias)
-        output: torch.Tensor = _LinearFunction.apply(input, weight, bias, self)  # type: ignore[no-untyped-call]
+        if weight is self.weight and bias is self.bias and self.supports_input(input):
+            return self.compute_deferred_output(input)
+        return nn.functional.linear(input, weight, bias)
+
+    def compute_deferred_output(self, input: torch.Tensor) -> torch.Tensor:
+        output: torch.Tensor = _LinearFunction.apply(input, self.weight, self.bias, self)  # type: ignore[no-untyped-call]
         return output
+
+    def transpose_if_needed(self, matrix: torch.Tensor) -> torch.Tensor:
+        """Convert between the layouts of `weight` and of an `nn.Linear`."""
+        return matrix.T if self.is_transposed else matrix
+
+    def multiply_in_float32(self, function: Callable[..., torch.Tensor], *operands: Any) -> torch.Tensor:
+        self.mode.is_multiplying = True
+        try:
+            return function(*operands)
+        finally:
+            self.mode.is_multiplying = False
 
     def compute_gradients(self, storage: Mapping[nn.Parameter, torch.Tensor]) -> None:
         if not self.inputs:
@@ -85,27 +108,29 @@ class DeferredLinear:
         gradient: torch.Tensor | None
         if self.quantized_weights is not None and any(input.numel() for input in self.inputs):
             gradient = compute_parameter_gradients(
-                self.output_gradients, self.inputs, self.weight.grad, accumulate
+                self.output_gradients, self.inputs, self.weight.grad, accumulate, self.is_transposed
             )
         else:
             inputs, output_gradients = map(_move_rows, (self.inputs, self.output_gradients))
-            multiply_matrices(output_gradients.T, inputs, out=self.weight.grad, accumulate=accumulate)
+            left, right = (inputs, output_gradients) if self.is_transposed else (output_gradients, inputs)
+            multiply_matrices(left.T, right, out=self.weight.grad, accumulate=accumulate)
             gradient = None if self.bias is None else output_gradients.sum(0)
         self._finish_gradients(gradient)
 
-    def has_unused_input(self) -> bool:
-        """Return whether an input feature is zero in every row, which makes its weights' gradient zero."""
+    def has_zero_column(self) -> bool:
+        """Return whether a feature is zero in every row, and so a column of the weight's gradient."""
         is_used = torch.zeros(self.weight.shape[1], dtype=torch.bool)
-        for input in self.inputs:
-            if is_used.logical_or_(input.reshape(-1, len(is_used)).any(0)).all():
-                return False
+        for operand in self.output_gradients if self.is_transposed else self.inputs:
+            for rows in operand.reshape(-1, len(is_used)).tensor_split([1]):  # One row usually suffices.
+                if is_used.logical_or_(rows.any(0)).all():
+                    return False
         return True
 
     def pack_gradient(self) -> WeightGradient | None:
         """Like `compute_gradients`, but leave an int8 product to the caller. Otherwise do nothing."""
         if self.quantized_weights is None or not any(input.numel() for input in self.inputs):
             return None
-        gradient = WeightGradient(self.output_gradients, self.inputs)
+        gradient = WeightGradient(self.output_gradients, self.inputs, self.is_transposed)
         self._finish_gradients(gradient.bias_gradient)
         return gradient
 
@@ -123,12 +148,17 @@ class _LinearFunction(torch.autograd.Function):
     ) -> torch.Tensor:
         context.save_for_backward(input, weight)
         context.layer = layer
+        output: torch.Tensor
         # For an input of another shape, `linear` raises PyTorch's own error.
-        if (cache := layer.quantized_weights) is not None and input.shape[-1:] == weight.shape[1:]:
-            output: torch.Tensor = cache.quantize_weight(layer.weight).compute_output(input, bias)
+        input_count = weight.shape[not layer.is_transposed]
+        if (cache := layer.quantized_weights) is not None and input.shape[-1:] == (input_count,):
+            output = cache.quantize_weight(layer.weight).compute_output(input, bias, layer.is_transposed)
             return output
+        output = layer.multiply_in_float32(
+            nn.functional.linear, input, layer.transpose_if_needed(weight), bias
+        )
         # Autograd forbids in-place operators on a view that a Function returns, and linear can return one.
-        return nn.functional.linear(input, weight, bias).detach()
+        return output.detach()
 
     @staticmethod
     def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
@@ -140,9 +170,11 @@ class _LinearFunction(torch.autograd.Function):
             and layer.mode.is_deferring
             and not torch.is_grad_enabled()
         ):
-            input_gradient = cache.quantize_weight(layer.weight).compute_input_gradient(gradient)
+            input_gradient = cache.quantize_weight(layer.weight).compute_input_gradient(
+                gradient, layer.is_transposed
+            )
         else:  # Model code may differentiate or batch a backward pass that it starts.
-            input_gradient = gradient.matmul(weight)
+            input_gradient = layer.multiply_in_float32(gradient.matmul, layer.transpose_if_needed(weight))
         # `_is_checkpoint_valid` is false inside `autograd.grad`, whose results must not reach `grad`.
         if layer.mode.is_deferring and (torch.autograd._is_checkpoint_valid() or not layer.mode.is_exact):  # type: ignore[no-untyped-call]
             if layer.mode.copies_operands:
@@ -154,7 +186,8 @@ class _LinearFunction(torch.autograd.Function):
             return input_gradient, None, None, None
         rows = _concatenate_rows([gradient])
         bias_gradient = rows.sum(0) if context.needs_input_grad[2] else None
-        return input_gradient, rows.T @ _concatenate_rows([input]), bias_gradient, None
+        weight_gradient = layer.transpose_if_needed(rows.T @ _concatenate_rows([input]))
+        return input_gradient, weight_gradient, bias_gradient, None
 
 
 def _move_rows(tensors: list[torch.Tensor]) -> torch.Tensor:

@@ -18,6 +18,8 @@ using Floats [[gnu::vector_size(VECTOR_BYTES)]] = float;
 using Integers [[gnu::vector_size(VECTOR_BYTES)]] = int32_t;
 constexpr int64_t FLOAT_LANE_COUNT = VECTOR_BYTES / sizeof(float);
 constexpr int MANTISSA_BITS = 23, EXPONENT_BIAS = 127;
+constexpr int SMALL_TILE_ROWS = 8;
+constexpr int64_t QUERY_BLOCK_SIZE = 32;
 
 KERNEL_TARGET inline Floats load_floats(const float* source, int64_t count = FLOAT_LANE_COUNT) {
   Floats values{};
@@ -92,38 +94,79 @@ KERNEL_TARGET void compute_gelu(const float* inputs, const float* gradients, int
   if (index < count) compute_gelu_vector(inputs, gradients, index, count - index, results);
 }
 
-// C = A B. `column_count` is a multiple of FLOAT_LANE_COUNT.
-KERNEL_TARGET void multiply_small_matrices(Matrix<float> a, HeadMatrix b, HeadMatrix c, int64_t row_count,
-                                           int64_t column_count, int64_t depth) {
-  constexpr int HEIGHT = 8;
-  for (int64_t row = 0; row < row_count; row += HEIGHT) {
-    const float* rows[HEIGHT];
-    for (int i = 0; i < HEIGHT; ++i) rows[i] = a.data + std::min(row + i, row_count - 1) * a.row_stride;
-    for (int64_t column = 0; column < column_count; column += FLOAT_LANE_COUNT) {
-      Floats sums[HEIGHT] = {};
-      for (int64_t k = 0; k < depth; ++k) {
-        const Floats values = load_floats(b.data + k * b.row_stride + column);
-        _Pragma("GCC unroll 8") for (int i = 0; i < HEIGHT; ++i) sums[i] +=
-            rows[i][k * a.column_stride] * values;
-      }
-      _Pragma("GCC unroll 8") for (int i = 0; i < HEIGHT; ++i) {
-        if (row + i < row_count) store_floats(c.data + (row + i) * c.row_stride + column, sums[i]);
-      }
+// C = addend + A B, in VectorCount vectors from `column` on. The addend's `data` may be null.
+template <int VectorCount>
+[[gnu::always_inline]] KERNEL_TARGET inline void multiply_small_tile(const Matrix<float>& a, HeadMatrix b,
+                                                                     HeadMatrix addend, HeadMatrix c,
+                                                                     int64_t row, int64_t row_count,
+                                                                     int64_t column, int64_t depth) {
+  const float* rows[SMALL_TILE_ROWS];
+  Floats sums[SMALL_TILE_ROWS][VectorCount];
+  _Pragma("GCC unroll 8") for (int i = 0; i < SMALL_TILE_ROWS; ++i) {
+    const int64_t index = std::min(row + i, row_count - 1);
+    rows[i] = a.data + index * a.row_stride;
+    for (int j = 0; j < VectorCount; ++j) {
+      const int64_t offset = index * addend.row_stride + column + j * FLOAT_LANE_COUNT;
+      sums[i][j] = addend.data == nullptr ? Floats{} : load_floats(addend.data + offset);
     }
   }
+  for (int64_t k = 0; k < depth; ++k) {
+    Floats values[VectorCount];
+    for (int j = 0; j < VectorCount; ++j)
+      values[j] = load_floats(b.data + k * b.row_stride + column + j * FLOAT_LANE_COUNT);
+    _Pragma("GCC unroll 8") for (int i = 0; i < SMALL_TILE_ROWS; ++i) {
+      for (int j = 0; j < VectorCount; ++j) sums[i][j] += rows[i][k * a.column_stride] * values[j];
+    }
+  }
+  _Pragma("GCC unroll 8") for (int i = 0; i < SMALL_TILE_ROWS; ++i) {
+    for (int j = 0; j < VectorCount && row + i < row_count; ++j)
+      store_floats(c.data + (row + i) * c.row_stride + column + j * FLOAT_LANE_COUNT, sums[i][j]);
+  }
 }
+
+// C = addend + A B. `column_count` is a multiple of FLOAT_LANE_COUNT.
+KERNEL_TARGET void multiply_small_matrices(Matrix<float> a, HeadMatrix b, HeadMatrix addend, HeadMatrix c,
+                                           int64_t row_count, int64_t column_count, int64_t depth) {
+  constexpr int VECTOR_COUNT = VECTOR_BYTES == 64 ? 2 : 1;  // Only AVX-512 has the registers for two.
+  for (int64_t row = 0; row < row_count; row += SMALL_TILE_ROWS) {
+    int64_t column = 0;
+    for (; column + VECTOR_COUNT * FLOAT_LANE_COUNT <= column_count;
+         column += VECTOR_COUNT * FLOAT_LANE_COUNT)
+      multiply_small_tile<VECTOR_COUNT>(a, b, addend, c, row, row_count, column, depth);
+    if (column < column_count) multiply_small_tile<1>(a, b, addend, c, row, row_count, column, depth);
+  }
+}
+
+// Up to QUERY_BLOCK_SIZE queries from `start` on, and the keys that any of them sees.
+struct QueryBlock {
+  const AttentionHead& head;
+  const int64_t start, count = std::min(QUERY_BLOCK_SIZE, head.length - start);
+  const int64_t key_count = head.is_causal ? start + count : head.length;
+
+  HeadMatrix select_rows(HeadMatrix matrix) const {
+    return {matrix.data + start * matrix.row_stride, matrix.row_stride};
+  }
+
+  // Replaces the scores that a causal mask hides with -infinity. `query` is relative to `start`.
+  KERNEL_TARGET Floats mask_scores(Floats scores, int64_t key, int64_t query) const {
+    static constexpr float LANE_INDEXES[] = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+    if (!head.is_causal || key <= start + query) return scores;
+    return load_floats(LANE_INDEXES) < float(key - start - query) ? Floats{} - INFINITY : scores;
+  }
+};
 
 // A matrix [key][query]. With one query in each lane, softmax needs no sum across lanes.
 class ScoreMatrix {
  public:
-  // Computes keys queries^T.
-  KERNEL_TARGET ScoreMatrix(const AttentionHead& head, HeadMatrix keys, HeadMatrix queries) : head_(head) {
-    alignas(CACHE_LINE_BYTES) float transposed[MAX_HEAD_WIDTH * MAX_ATTENTION_LENGTH];
-    if (stride_ != head.length) std::fill_n(transposed, head.width * stride_, 0);
-    get_selected_form().float32.transpose(queries.data, queries.row_stride, transposed, stride_, head.length,
-                                          head.width);
-    multiply_small_matrices({keys.data, keys.row_stride, 1}, {transposed, stride_}, {values_, stride_},
-                            head.length, stride_, head.width);
+  // Computes keys queries^T in `memory`, which has QUERY_BLOCK_SIZE elements for each key.
+  KERNEL_TARGET ScoreMatrix(const QueryBlock& block, HeadMatrix keys, HeadMatrix queries, float* memory)
+      : block_(block), values_(memory) {
+    alignas(CACHE_LINE_BYTES) float transposed[MAX_HEAD_WIDTH * QUERY_BLOCK_SIZE];
+    if (stride_ != block.count) std::fill_n(transposed, width_ * stride_, 0);
+    get_selected_form().float32.transpose(block.select_rows(queries).data, queries.row_stride, transposed,
+                                          stride_, block.count, width_);
+    multiply_small_matrices({keys.data, keys.row_stride, 1}, {transposed, stride_}, {}, {values_, stride_},
+                            block.key_count, stride_, width_);
   }
 
   KERNEL_TARGET Floats& get_vector(int64_t key, int64_t first_query) {
@@ -131,58 +174,96 @@ class ScoreMatrix {
   }
 
   KERNEL_TARGET void sum_over_keys(HeadMatrix source, HeadMatrix target) {
-    multiply_small_matrices({values_, 1, stride_}, source, target, head_.length, head_.width, head_.length);
+    multiply_small_matrices({values_, 1, stride_}, source, {}, block_.select_rows(target), block_.count,
+                            width_, block_.key_count);
   }
 
-  KERNEL_TARGET void sum_over_queries(HeadMatrix source, HeadMatrix target) {
-    multiply_small_matrices({values_, stride_, 1}, source, target, head_.length, head_.width, head_.length);
+  // Continues the earlier blocks' `sums`. The last block stores the result in `target`.
+  KERNEL_TARGET void sum_over_queries(HeadMatrix source, HeadMatrix sums, HeadMatrix target) {
+    const bool is_last = block_.start + block_.count == block_.head.length;
+    multiply_small_matrices({values_, stride_, 1}, block_.select_rows(source), sums, is_last ? target : sums,
+                            block_.key_count, width_, block_.count);
   }
 
  private:
-  const AttentionHead& head_;
-  const int64_t stride_ = round_up(head_.length, FLOAT_LANE_COUNT);
-  alignas(CACHE_LINE_BYTES) float values_[MAX_ATTENTION_LENGTH * MAX_ATTENTION_LENGTH];
+  const QueryBlock& block_;
+  const int64_t stride_ = round_up(block_.count, FLOAT_LANE_COUNT), width_ = block_.head.width;
+  float* const values_;
 };
 
-KERNEL_TARGET void compute_attention(const AttentionHead& head) {
-  ScoreMatrix scores(head, head.key, head.query);
-  for (int64_t query = 0; query < head.length; query += FLOAT_LANE_COUNT) {
-    Floats maximum = Floats{} - INFINITY, sum{};
-    for (int64_t key = 0; key < head.length; ++key) {
-      const Floats score = scores.get_vector(key, query) *= head.scale;
-      maximum = score > maximum ? score : maximum;
-    }
-    for (int64_t key = 0; key < head.length; ++key) {
-      Floats& score = scores.get_vector(key, query);
-      sum += score = compute_exp(score - maximum);
-    }
-    const Floats reciprocal = 1 / sum;
-    for (int64_t key = 0; key < head.length; ++key) scores.get_vector(key, query) *= reciprocal;
-    store_floats(head.log_sums + query, maximum + compute_log(sum),
-                 std::min(FLOAT_LANE_COUNT, head.length - query));
+thread_local ScratchBuffer score_buffer, sum_buffer, key_buffer;
+
+// Every block reads all keys and values. Rows that lie far apart would share few cache sets.
+KERNEL_TARGET AttentionHead copy_keys_and_values(AttentionHead head) {
+  if (head.length <= QUERY_BLOCK_SIZE) return head;
+  float* target = key_buffer.reserve<float>(2 * head.length * head.width);
+  for (HeadMatrix* matrix : {&head.key, &head.value}) {
+    for (int64_t row = 0; row < head.length; ++row)
+      std::copy_n(matrix->data + row * matrix->row_stride, head.width, target + row * head.width);
+    *matrix = {target, head.width};
+    target += head.length * head.width;
   }
-  scores.sum_over_keys(head.value, head.output);
+  return head;
 }
 
-KERNEL_TARGET void compute_attention_gradients(const AttentionHead& head) {
-  ScoreMatrix scores(head, head.key, head.query), gradients(head, head.value, head.output);
-  for (int64_t query = 0; query < head.length; query += FLOAT_LANE_COUNT) {
-    const Floats log_sum =
-        load_floats(head.log_sums + query, std::min(FLOAT_LANE_COUNT, head.length - query));
-    Floats mean_gradient{};
-    for (int64_t key = 0; key < head.length; ++key) {
-      Floats& score = scores.get_vector(key, query);
-      score = compute_exp(score * head.scale - log_sum);
-      mean_gradient += score * gradients.get_vector(key, query);
+KERNEL_TARGET void compute_attention(const AttentionHead& original) {
+  const AttentionHead head = copy_keys_and_values(original);
+  float* memory = score_buffer.reserve<float>(head.length * QUERY_BLOCK_SIZE);
+  for (int64_t start = 0; start < head.length; start += QUERY_BLOCK_SIZE) {
+    const QueryBlock block{head, start};
+    ScoreMatrix scores(block, head.key, head.query, memory);
+    for (int64_t query = 0; query < block.count; query += FLOAT_LANE_COUNT) {
+      Floats maximum = Floats{} - INFINITY, sum{};
+      for (int64_t key = 0; key < block.key_count; ++key) {
+        Floats& score = scores.get_vector(key, query);
+        score = block.mask_scores(score * head.scale, key, query);
+        maximum = score > maximum ? score : maximum;
+      }
+      for (int64_t key = 0; key < block.key_count; ++key) {
+        Floats& score = scores.get_vector(key, query);
+        sum += score = compute_exp(score - maximum);
+      }
+      const Floats reciprocal = 1 / sum;
+      for (int64_t key = 0; key < block.key_count; ++key) scores.get_vector(key, query) *= reciprocal;
+      store_floats(head.log_sums + start + query, maximum + compute_log(sum),
+                   std::min(FLOAT_LANE_COUNT, block.count - query));
     }
-    for (int64_t key = 0; key < head.length; ++key) {
-      Floats& gradient = gradients.get_vector(key, query);
-      gradient = (gradient - mean_gradient) * scores.get_vector(key, query) * head.scale;
-    }
+    scores.sum_over_keys(head.value, head.output);
   }
-  scores.sum_over_queries(head.output, head.value_gradient);
-  gradients.sum_over_queries(head.query, head.key_gradient);
-  gradients.sum_over_keys(head.key, head.query_gradient);
+}
+
+KERNEL_TARGET void compute_attention_gradients(const AttentionHead& original) {
+  const AttentionHead head = copy_keys_and_values(original);
+  const int64_t score_count = head.length * QUERY_BLOCK_SIZE, element_count = head.length * head.width;
+  float* memory = score_buffer.reserve<float>(2 * score_count);
+  HeadMatrix key_sums{}, value_sums{};
+  if (head.length > QUERY_BLOCK_SIZE) {
+    key_sums = {sum_buffer.reserve<float>(2 * element_count), head.width};
+    value_sums = {key_sums.data + element_count, head.width};
+    std::fill_n(key_sums.data, 2 * element_count, 0);
+  }
+  for (int64_t start = 0; start < head.length; start += QUERY_BLOCK_SIZE) {
+    const QueryBlock block{head, start};
+    ScoreMatrix scores(block, head.key, head.query, memory);
+    ScoreMatrix gradients(block, head.value, head.output, memory + score_count);
+    for (int64_t query = 0; query < block.count; query += FLOAT_LANE_COUNT) {
+      const Floats log_sum =
+          load_floats(head.log_sums + start + query, std::min(FLOAT_LANE_COUNT, block.count - query));
+      Floats mean_gradient{};
+      for (int64_t key = 0; key < block.key_count; ++key) {
+        Floats& score = scores.get_vector(key, query);
+        score = compute_exp(block.mask_scores(score * head.scale, key, query) - log_sum);
+        mean_gradient += score * gradients.get_vector(key, query);
+      }
+      for (int64_t key = 0; key < block.key_count; ++key) {
+        Floats& gradient = gradients.get_vector(key, query);
+        gradient = (gradient - mean_gradient) * scores.get_vector(key, query) * head.scale;
+      }
+    }
+    scores.sum_over_queries(head.output, value_sums, head.value_gradient);
+    gradients.sum_over_queries(head.query, key_sums, head.key_gradient);
+    gradients.sum_over_keys(head.key, head.query_gradient);
+  }
 }
 
 constexpr FastKernels FAST_KERNELS{compute_gelu, compute_attention, compute_attention_gradients};

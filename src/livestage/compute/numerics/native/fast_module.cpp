@@ -29,31 +29,36 @@ bool is_head_supported(int64_t length, int64_t width) {
          width % HEAD_WIDTH_MULTIPLE == 0;
 }
 
-bool has_attention_layout(const Buffer& array, const Buffer& query) {
-  return array.ndim == 4 && std::equal(array.shape, array.shape + 4, query.shape) &&
-         array.itemsize == sizeof(float) && array.strides[3] == sizeof(float) &&
-         is_head_supported(array.shape[2], array.shape[3]);
+// The key and the value may have a divisor of the query's head count.
+bool has_attention_layout(const Buffer& array, const Buffer& query, bool is_shared) {
+  return array.ndim == 4 && array.shape[0] == query.shape[0] && array.shape[1] > 0 &&
+         (is_shared ? query.shape[1] % array.shape[1] == 0 : query.shape[1] == array.shape[1]) &&
+         std::equal(array.shape + 2, array.shape + 4, query.shape + 2) && array.itemsize == sizeof(float) &&
+         array.strides[3] == sizeof(float) && is_head_supported(array.shape[2], array.shape[3]);
 }
 
 PyObject* compute_attention(PyObject*, PyObject* arguments) {
   PyObject* list;
   Buffer log_sums, arrays[BACKWARD_ARRAY_COUNT];
   float scale;
-  if (!PyArg_ParseTuple(arguments, "O!w*f", &PyList_Type, &list, &log_sums, &scale)) return nullptr;
+  int is_causal;
+  if (!PyArg_ParseTuple(arguments, "O!w*fp", &PyList_Type, &list, &log_sums, &scale, &is_causal))
+    return nullptr;
   const Py_ssize_t array_count = PyList_Size(list);
   if (array_count != FORWARD_ARRAY_COUNT && array_count != BACKWARD_ARRAY_COUNT)
     return PyErr_Format(PyExc_ValueError, "arrays has %zd items, expected 4 or 7", array_count);
   for (int i = 0; i < array_count; ++i) {
     if (PyObject_GetBuffer(PyList_GetItem(list, i), &arrays[i], PyBUF_STRIDED) != 0) return nullptr;
-    if (!has_attention_layout(arrays[i], arrays[0]))
+    if (!has_attention_layout(arrays[i], arrays[0], i == 1 || i == 2))
       return PyErr_Format(PyExc_ValueError, "arrays[%d] has an unsupported shape, dtype or stride", i);
   }
   const Py_ssize_t* shape = arrays[0].shape;
   if (!log_sums.check_shape("log_sums", shape[0] * shape[1], shape[2])) return nullptr;
-  Attention attention{shape[0], shape[1], shape[2], shape[3], scale, log_sums.get_floats()};
+  Attention attention{shape[0], shape[1], shape[2], shape[3], scale, log_sums.get_floats(), is_causal != 0};
   for (int i = 0; i < array_count; ++i) {
     const Py_ssize_t *strides = arrays[i].strides, size = sizeof(float);
-    attention.arrays[i] = {arrays[i].get_floats(), strides[0] / size, strides[1] / size, strides[2] / size};
+    attention.arrays[i] = {arrays[i].get_floats(), strides[0] / size, strides[1] / size, strides[2] / size,
+                           shape[1] / arrays[i].shape[1]};
   }
   return run_without_gil([&] { run_phases({{plan_attention(attention)}}); });
 }

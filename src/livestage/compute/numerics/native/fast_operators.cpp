@@ -9,15 +9,15 @@ namespace livestage {
 namespace {
 
 constexpr int64_t MIN_GELU_ELEMENTS_PER_TASK = 1 << 14, MIN_QUERY_ELEMENTS_PER_TASK = 1 << 12;
-constexpr int64_t PREFETCH_HEAD_DISTANCE = 2;
+constexpr int64_t PREFETCH_HEAD_DISTANCE = 2, MAX_PREFETCHED_TOKEN_COUNT = 64;
 
 // Also prefetches a later head, because a head has more rows than hardware prefetchers have streams.
 HeadMatrix select_head(const Attention& attention, const HeadArray& array, int64_t index) {
   if (array.data == nullptr) return {};
   const int64_t row = index / attention.head_count, head = index % attention.head_count;
-  float* data = array.data + row * array.row_stride + head * array.head_stride;
+  float* data = array.data + row * array.row_stride + head / array.group_size * array.head_stride;
   const int64_t distance = std::min(PREFETCH_HEAD_DISTANCE, attention.head_count - 1 - head);
-  for (int64_t token = 0; token < attention.length; ++token)
+  for (int64_t token = 0; token < std::min(attention.length, MAX_PREFETCHED_TOKEN_COUNT); ++token)
     __builtin_prefetch(data + distance * array.head_stride + token * array.token_stride);
   return {data, array.token_stride};
 }
@@ -40,8 +40,8 @@ TaskList plan_attention(const Attention& a) {
     for (int64_t index = start; index < stop; ++index) {
       HeadMatrix m[BACKWARD_ARRAY_COUNT];
       for (int i = 0; i < BACKWARD_ARRAY_COUNT; ++i) m[i] = select_head(a, a.arrays[i], index);
-      kernel({a.length, a.width, a.scale, a.log_sums + index * a.length, m[0], m[1], m[2], m[3], m[4], m[5],
-              m[6]});
+      kernel({a.length, a.width, a.scale, a.is_causal, a.log_sums + index * a.length, m[0], m[1], m[2], m[3],
+              m[4], m[5], m[6]});
     }
   });
 }

@@ -1,4 +1,4 @@
-// GELU and short attention in float32, for int8 steps. Their bits are equal in all forms and with any thread
+// GELU and attention in float32, for int8 steps. Their bits are equal in all forms and with any thread
 // count, but differ from those of PyTorch's kernels. Every NaN in a result is the canonical one.
 #pragma once
 
@@ -8,7 +8,7 @@
 
 namespace livestage {
 
-constexpr int64_t MAX_ATTENTION_LENGTH = 64, MAX_HEAD_WIDTH = 128, HEAD_WIDTH_MULTIPLE = 16;
+constexpr int64_t MAX_ATTENTION_LENGTH = 2048, MAX_HEAD_WIDTH = 128, HEAD_WIDTH_MULTIPLE = 16;
 
 // The matrix [token][feature] of one head. Its rows are contiguous.
 struct HeadMatrix {
@@ -19,6 +19,7 @@ struct HeadMatrix {
 struct AttentionHead {
   int64_t length, width;
   float scale;
+  bool is_causal;
   float* log_sums;  // The log-sum-exp of each query's scores. The forward kernel writes it.
   HeadMatrix query, key, value;
   HeadMatrix output;  // The backward kernel reads the output's gradient here.
@@ -36,6 +37,7 @@ struct FastKernels {
 struct HeadArray {
   float* data;
   int64_t row_stride, head_stride, token_stride;
+  int64_t group_size = 1;  // So many consecutive query heads share each head.
 };
 
 constexpr int FORWARD_ARRAY_COUNT = 4, BACKWARD_ARRAY_COUNT = 7;
@@ -44,6 +46,7 @@ struct Attention {
   int64_t row_count, head_count, length, width;
   float scale;
   float* log_sums;
+  bool is_causal = false;
   // In the order of `AttentionHead`. A forward pass has no gradients.
   HeadArray arrays[BACKWARD_ARRAY_COUNT] = {};
 };

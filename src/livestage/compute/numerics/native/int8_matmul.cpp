@@ -106,13 +106,6 @@ void multiply_region(const std::vector<Int8Term>& terms, const Region& region, R
   }
 }
 
-void multiply_rows(const float* rows, int64_t row_count, const float* factors, const PackedMatrix& b,
-                   const float* bias, float* c) {
-  PackedMatrix a(row_count, b.depth);
-  a.data = operand_buffer.reserve<uint8_t>(a.count_bytes());
-  run_phases({{plan_row_packing(rows, factors, a)}, {plan_product({{a, b}}, bias, 0, c)}});
-}
-
 }  // namespace
 
 TaskList plan_product(std::vector<Int8Term> terms, const float* addend, int64_t addend_row_stride, float* c) {
@@ -136,26 +129,26 @@ TaskList plan_product(std::vector<Int8Term> terms, const float* addend, int64_t 
       });
 }
 
-void compute_int8_output(const float* inputs, int64_t row_count, const PackedWeight& weight,
-                         const float* bias, float* outputs) {
-  multiply_rows(inputs, row_count, nullptr, weight.matrix, bias, outputs);
+void compute_int8_product(const float* inputs, int64_t row_count, const PackedWeight& weight,
+                          bool is_transposed, const float* bias, float* outputs) {
+  const PackedMatrix& b = is_transposed ? weight.transposed : weight.matrix;
+  PackedMatrix a(row_count, b.depth);
+  a.data = operand_buffer.reserve<uint8_t>(a.count_bytes());
+  const float* factors = is_transposed ? weight.matrix.get_scales(0) : nullptr;
+  run_phases({{plan_row_packing(inputs, factors, a)}, {plan_product({{a, b}}, bias, 0, outputs)}});
 }
 
-void compute_int8_input_gradient(const float* output_gradients, int64_t row_count, const PackedWeight& weight,
-                                 float* input_gradients) {
-  multiply_rows(output_gradients, row_count, weight.matrix.get_scales(0), weight.transposed, nullptr,
-                input_gradients);
-}
-
-WeightGradient::WeightGradient(const RowList& output_gradients, const RowList& inputs, float* bias_gradient)
-    : row_count(output_gradients.column_count),
-      column_count(inputs.column_count),
+WeightGradient::WeightGradient(const RowList& output_gradients, const RowList& inputs, bool is_transposed,
+                               float* bias_gradient)
+    : row_count((is_transposed ? inputs : output_gradients).column_count),
+      column_count((is_transposed ? output_gradients : inputs).column_count),
       a_(row_count, inputs.rows.size()),
       b_(column_count, inputs.rows.size()) {
   a_.data = memory_.reserve<uint8_t>(a_.count_bytes() + b_.count_bytes());
   b_.data = a_.data + a_.count_bytes();
-  pack_columns(output_gradients.rows, 0, a_, bias_gradient);
-  pack_columns(inputs.rows, UNSIGNED_OFFSET, b_, nullptr);
+  pack_columns(output_gradients.rows, is_transposed ? UNSIGNED_OFFSET : 0, is_transposed ? b_ : a_,
+               bias_gradient);
+  pack_columns(inputs.rows, is_transposed ? 0 : UNSIGNED_OFFSET, is_transposed ? a_ : b_, nullptr);
 }
 
 void WeightGradient::write_values(bool accumulate, float* target) const {

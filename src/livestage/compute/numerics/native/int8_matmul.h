@@ -19,13 +19,10 @@ struct Int8Term {
 // row with a stride of 0, or a matrix. The tasks are repeatable unless it is `c`.
 TaskList plan_product(std::vector<Int8Term> terms, const float* addend, int64_t addend_row_stride, float* c);
 
-// outputs = inputs weight^T + bias, for `row_count` rows. `bias` may be null.
-void compute_int8_output(const float* inputs, int64_t row_count, const PackedWeight& weight,
-                         const float* bias, float* outputs);
-
-// input_gradients = output_gradients weight, for `row_count` rows.
-void compute_int8_input_gradient(const float* output_gradients, int64_t row_count, const PackedWeight& weight,
-                                 float* input_gradients);
+// outputs = inputs weight^T + bias or, with `is_transposed`, inputs weight + bias, for `row_count` rows.
+// `bias` may be null.
+void compute_int8_product(const float* inputs, int64_t row_count, const PackedWeight& weight,
+                          bool is_transposed, const float* bias, float* outputs);
 
 // The rows of a matrix, which need not be adjacent.
 struct RowList {
@@ -33,11 +30,12 @@ struct RowList {
   int64_t column_count;
 };
 
-// output_gradients^T inputs, kept as its two quantized operands.
+// output_gradients^T inputs or, with `is_transposed`, its transpose, kept as its two quantized operands.
 class WeightGradient {
  public:
   // `bias_gradient` gets the sum of the unquantized rows of `output_gradients`.
-  WeightGradient(const RowList& output_gradients, const RowList& inputs, float* bias_gradient);
+  WeightGradient(const RowList& output_gradients, const RowList& inputs, bool is_transposed,
+                 float* bias_gradient);
 
   // Stores the product in `target` or, with `accumulate`, adds it.
   void write_values(bool accumulate, float* target) const;

@@ -41,36 +41,26 @@ PyObject* pack_weight(PyObject*, PyObject* arguments) {
   });
 }
 
-PyObject* compute_output(PyObject*, PyObject* arguments) {
+PyObject* compute_product(PyObject*, PyObject* arguments) {
   WeightShape shape;
+  int is_transposed;
   Buffer packed, inputs, bias, outputs;
-  if (!PyArg_ParseTuple(arguments, "O&y*y*y*w*", parse_shape, &shape, &packed, &inputs, &bias, &outputs))
+  if (!PyArg_ParseTuple(arguments, "O&y*py*y*w*", parse_shape, &shape, &packed, &is_transposed, &inputs,
+                        &bias, &outputs)) {
     return nullptr;
+  }
   PackedWeight weight(shape.output_count, shape.input_count);
-  const int64_t row_count = outputs.count_rows(shape.output_count);
-  if (!bind_weight(packed, weight) || !inputs.check_shape("inputs", row_count, shape.input_count) ||
-      !bias.check_shape("bias", bias.len > 0, shape.output_count)) {
+  const PackedMatrix& matrix = is_transposed ? weight.transposed : weight.matrix;
+  const int64_t row_count = outputs.count_rows(matrix.row_count);
+  if (!bind_weight(packed, weight) || !inputs.check_shape("inputs", row_count, matrix.depth) ||
+      !bias.check_shape("bias", bias.len > 0, matrix.row_count)) {
     return nullptr;
   }
   if (row_count == 0) Py_RETURN_NONE;
   return run_without_gil([&] {
-    compute_int8_output(inputs.get_floats(), row_count, weight, bias.get_floats(), outputs.get_floats());
+    compute_int8_product(inputs.get_floats(), row_count, weight, is_transposed, bias.get_floats(),
+                         outputs.get_floats());
   });
-}
-
-PyObject* compute_input_gradient(PyObject*, PyObject* arguments) {
-  WeightShape shape;
-  Buffer packed, gradients, results;
-  if (!PyArg_ParseTuple(arguments, "O&y*y*w*", parse_shape, &shape, &packed, &gradients, &results))
-    return nullptr;
-  PackedWeight weight(shape.output_count, shape.input_count);
-  const int64_t row_count = results.count_rows(shape.input_count);
-  if (!bind_weight(packed, weight) ||
-      !gradients.check_shape("output_gradients", row_count, shape.output_count))
-    return nullptr;
-  if (row_count == 0) Py_RETURN_NONE;
-  return run_without_gil(
-      [&] { compute_int8_input_gradient(gradients.get_floats(), row_count, weight, results.get_floats()); });
 }
 
 constexpr char GRADIENT_CAPSULE_NAME[] = "WeightGradient";
@@ -87,9 +77,10 @@ void delete_gradient(PyObject* capsule) {
 PyObject* pack_weight_gradient(PyObject*, PyObject* arguments) try {
   WeightShape shape;
   PyObject *gradient_arrays, *input_arrays;
+  int is_transposed;
   Buffer bias_gradient;
-  if (!PyArg_ParseTuple(arguments, "O&O!O!w*", parse_shape, &shape, &PyList_Type, &gradient_arrays,
-                        &PyList_Type, &input_arrays, &bias_gradient)) {
+  if (!PyArg_ParseTuple(arguments, "O&O!O!pw*", parse_shape, &shape, &PyList_Type, &gradient_arrays,
+                        &PyList_Type, &input_arrays, &is_transposed, &bias_gradient)) {
     return nullptr;
   }
   std::deque<Buffer> buffers;
@@ -105,8 +96,8 @@ PyObject* pack_weight_gradient(PyObject*, PyObject* arguments) try {
                         inputs.rows.size(), gradients.rows.size());
   }
   WeightGradient* gradient = nullptr;
-  Py_XDECREF(
-      run_without_gil([&] { gradient = new WeightGradient(gradients, inputs, bias_gradient.get_floats()); }));
+  Py_XDECREF(run_without_gil(
+      [&] { gradient = new WeightGradient(gradients, inputs, is_transposed, bias_gradient.get_floats()); }));
   PyObject* capsule = gradient ? PyCapsule_New(gradient, GRADIENT_CAPSULE_NAME, delete_gradient) : nullptr;
   if (capsule == nullptr) delete gradient;
   return capsule;
@@ -142,7 +133,8 @@ PyObject* encode_weight_gradient(PyObject*, PyObject* arguments) {
     return PyErr_Format(PyExc_ValueError, "shard=%d, start=%ld or element_count=%ld is invalid for %ld x %ld",
                         shard, start, count, gradient->row_count, column_count);
   }
-  return run_with_detached_tasks(arguments, [&] { gradient->encode_values(range, start, shard, output.get_bytes()); });
+  return run_with_detached_tasks(arguments,
+                                 [&] { gradient->encode_values(range, start, shard, output.get_bytes()); });
 }
 
 }  // namespace
@@ -150,8 +142,7 @@ PyObject* encode_weight_gradient(PyObject*, PyObject* arguments) {
 PyMethodDef int8_methods[] = {
     {"count_int8_weight_bytes", count_weight_bytes, METH_VARARGS, nullptr},
     {"pack_int8_weight", pack_weight, METH_VARARGS, nullptr},
-    {"compute_int8_output", compute_output, METH_VARARGS, nullptr},
-    {"compute_int8_input_gradient", compute_input_gradient, METH_VARARGS, nullptr},
+    {"compute_int8_product", compute_product, METH_VARARGS, nullptr},
     {"pack_int8_weight_gradient", pack_weight_gradient, METH_VARARGS, nullptr},
     {"write_int8_weight_gradient", write_weight_gradient, METH_VARARGS, nullptr},
     {"encode_int8_weight_gradient", encode_weight_gradient, METH_VARARGS, nullptr},

@@ -108,8 +108,8 @@ void pack_row_panel(const float* values, const float* factors, const ValueWriter
 }
 
 // Packs one block of up to STRIP_COLUMNS columns, and adds each column to its element of `column_sums`.
-void pack_column_strip(const float* const* rows, int offset, int64_t block, int64_t first_column,
-                       const PackedMatrix& target, float* column_sums) {
+void pack_column_strip(const float* const* rows, int offset, bool is_dithered, int64_t block,
+                       int64_t first_column, const PackedMatrix& target, float* column_sums) {
   const Int8Kernels& kernels = get_selected_form().int8;
   const int64_t depth = target.get_depth(block),
                 width = std::min(STRIP_COLUMNS, target.row_count - first_column);
@@ -132,7 +132,7 @@ void pack_column_strip(const float* const* rows, int offset, int64_t block, int6
     for (int64_t i = 0; i < PANEL_ROWS; ++i) {
       const int64_t count = k + i < depth ? width : 0;
       if (count > 0)
-        kernels.round_columns(read_row(k + i), count, factors, offset, offset == 0, integers[i], sums);
+        kernels.round_columns(read_row(k + i), count, factors, offset, is_dithered, integers[i], sums);
       std::fill(integers[i] + count, integers[i] + padded_width, offset);
     }
     interleave_columns(&integers[0][0], STRIP_COLUMNS, block * BLOCK_DEPTH + k, first_column / PANEL_ROWS,
@@ -217,8 +217,8 @@ void pack_columns(const std::vector<const float*>& rows, int offset, const Packe
   const auto pack_strips = [&](int64_t start, int64_t stop) {
     for (int64_t index = start; index < stop; ++index) {
       const int64_t block = index / strip_count, first_column = index % strip_count * STRIP_COLUMNS;
-      pack_column_strip(&rows[block * BLOCK_DEPTH], offset, block, first_column, target,
-                        &block_sums[block * column_count + first_column]);
+      pack_column_strip(&rows[block * BLOCK_DEPTH], offset, column_sums != nullptr, block, first_column,
+                        target, &block_sums[block * column_count + first_column]);
     }
   };
   run_ranges(target.block_count * strip_count, divide_up(MIN_ELEMENTS_PER_TASK, strip_size), pack_strips);

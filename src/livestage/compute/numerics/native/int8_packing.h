@@ -78,8 +78,8 @@ TaskList plan_row_packing(const float* values, const float* factors, const Packe
 // Quantizes the transpose of `rows`, with a scale for each column and block, and adds `offset` to the
 // integers. Unless `column_sums` is null, it gets each column's float32 sum: in row order, and then in block
 // order.
-// Operand A, whose `offset` is 0, is dithered: a column of output gradients can have a few large values and
-// many small ones of one sign, which rounding to the nearest integer would drop.
+// With `column_sums`, the rows are output gradients, and are dithered: a column can have a few large values
+// and many small ones of one sign, which rounding to the nearest integer would drop.
 void pack_columns(const std::vector<const float*>& rows, int offset, const PackedMatrix& target,
                   float* column_sums);
 

@@ -21,6 +21,7 @@ PyObject* replace_library_functions(PyObject*, PyObject*) {
     livestage::add_blas_replacements(replacements);
     livestage::add_vector_math_replacements(replacements, library);
     livestage::add_openmp_replacements(replacements, library);
+    livestage::add_split_operator_replacements(replacements, library);
     livestage::rebind_functions(library, replacements);
   } catch (const std::exception& error) {
     return PyErr_Format(PyExc_RuntimeError, "%s", error.what());
@@ -42,6 +43,10 @@ PyObject* set_part_count(PyObject*, PyObject* arguments) {
   if (!PyArg_ParseTuple(arguments, "i", &part_count)) return nullptr;
   livestage::set_part_count(part_count);
   Py_RETURN_NONE;
+}
+
+PyObject* set_operator_splitting(PyObject*, PyObject* is_enabled) {
+  return PyBool_FromLong(livestage::set_operator_splitting(is_enabled == Py_True));
 }
 
 PyObject* list_kernel_forms(PyObject*, PyObject*) {
@@ -85,6 +90,7 @@ PyMethodDef methods[] = {
     {"replace_library_functions", replace_library_functions, METH_NOARGS, nullptr},
     {"set_thread_count", set_thread_count, METH_VARARGS, nullptr},
     {"set_part_count", set_part_count, METH_VARARGS, nullptr},
+    {"set_operator_splitting", set_operator_splitting, METH_O, nullptr},
     {"list_kernel_forms", list_kernel_forms, METH_NOARGS, nullptr},
     {"select_kernel_form", select_kernel_form, METH_VARARGS, nullptr},
     {"encode_gradient", livestage::python::encode_gradient, METH_VARARGS, nullptr},

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 
 #include <stdexcept>
+#include <utility>
 
 #include "replacements.h"
 #include "thread_pool.h"
@@ -47,7 +48,7 @@ void add_replacement(Replacements& replacements, void* library, const std::strin
 
 }  // namespace
 
-void set_part_count(int count) { part_count = count; }
+int set_part_count(int count) { return std::exchange(part_count, count); }
 
 void add_openmp_replacements(Replacements& replacements, void* library) {
   add_replacement(replacements, library, "GOMP_parallel", run_region, run_openmp_region);

@@ -30,22 +30,42 @@ void make_writable(void** slot) {  // A library linked with `-z now` has a read-
   }
 }
 
-}  // namespace
-
-void rebind_functions(void* library, const Replacements& replacements) {
+// Calls `function(name, slot)` for each entry of the linkage table.
+template <typename Function>
+void visit_slots(void* library, Function function) {
   link_map* map = nullptr;
   if (dlinfo(library, RTLD_DI_LINKMAP, &map) != 0) throw std::runtime_error(dlerror());
   const auto* symbols = reinterpret_cast<const Elf64_Sym*>(read_dynamic_entry(*map, DT_SYMTAB));
   const auto* names = reinterpret_cast<const char*>(read_dynamic_entry(*map, DT_STRTAB));
   const auto* relocations = reinterpret_cast<const Elf64_Rela*>(read_dynamic_entry(*map, DT_JMPREL));
   const size_t relocation_count = read_dynamic_entry(*map, DT_PLTRELSZ) / sizeof(Elf64_Rela);
-
-  std::map<std::string, void**> slots;
   for (size_t i = 0; i < relocation_count; ++i) {
-    const std::string name = names + symbols[ELF64_R_SYM(relocations[i].r_info)].st_name;
-    if (replacements.count(name))
-      slots[name] = reinterpret_cast<void**>(map->l_addr + relocations[i].r_offset);
+    function(names + symbols[ELF64_R_SYM(relocations[i].r_info)].st_name,
+             reinterpret_cast<void**>(map->l_addr + relocations[i].r_offset));
   }
+}
+
+}  // namespace
+
+std::vector<std::string> find_linked_symbols(void* library, const std::vector<std::string>& prefixes) {
+  std::vector<std::string> names(prefixes.size());
+  visit_slots(library, [&](std::string_view name, void**) {
+    for (size_t i = 0; i < prefixes.size(); ++i) {
+      if (name.substr(0, prefixes[i].size()) == prefixes[i]) names[i] = name;
+    }
+  });
+  for (size_t i = 0; i < prefixes.size(); ++i) {
+    if (names[i].empty())
+      throw std::runtime_error("the library has no linkage table entry for " + prefixes[i]);
+  }
+  return names;
+}
+
+void rebind_functions(void* library, const Replacements& replacements) {
+  std::map<std::string, void**> slots;
+  visit_slots(library, [&](const std::string& name, void** slot) {
+    if (replacements.count(name)) slots[name] = slot;
+  });
   for (const auto& [name, function] : replacements) {
     if (!slots.count(name)) throw std::runtime_error("the library has no linkage table entry for " + name);
     make_writable(slots[name]);

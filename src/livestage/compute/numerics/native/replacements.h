@@ -4,6 +4,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 namespace livestage {
 
@@ -20,13 +21,22 @@ void add_vector_math_replacements(Replacements& replacements, void* library);
 // table.
 void rebind_functions(void* library, const Replacements& replacements);
 
+// Returns, for each prefix, a symbol that starts with it and that `library` calls through its linkage table.
+std::vector<std::string> find_linked_symbols(void* library, const std::vector<std::string>& prefixes);
+
 // In place, with the bits of PyTorch under the profile. They need `add_vector_math_replacements`.
 void compute_exp(int count, float* values);
 void compute_tanh(int count, float* values);
 
 void add_openmp_replacements(Replacements& replacements, void* library);
 
-// Makes PyTorch split the calling thread's operators into `count` parts. 0 restores OpenMP.
-void set_part_count(int count);
+// Makes PyTorch split the calling thread's operators into `count` parts. 0 restores OpenMP. Returns the
+// previous count.
+int set_part_count(int count);
+
+void add_split_operator_replacements(Replacements& replacements, void* library);
+
+// Makes the calling thread split the operators of `split_operators.cpp`. Returns the previous setting.
+bool set_operator_splitting(bool is_enabled);
 
 }  // namespace livestage
