@@ -18,7 +18,7 @@ def create_delay_error(reason: str, remedy: str) -> InvalidInputError:
 
 
 def check_stage(config: JobConfig, state: StageState, model: PipelineModel, module: nn.Module) -> None:
-    if config.data_parallel_size == 1:
+    if not config.is_sharded:
         raise create_delay_error("data_parallel_size is 1", "raise it")
     optimizer, scheduler = state.optimizer.optimizer, state.optimizer.scheduler
     if not (is_blockwise_adam(optimizer) and is_plain_step(optimizer)):
@@ -44,7 +44,8 @@ def check_stage(config: JobConfig, state: StageState, model: PipelineModel, modu
 
 def check_attributes(attributes: StoredAttributes, action: str) -> None:
     for path in attributes.get_carried_values():
-        if not path.startswith("optimizer"):
+        # `register_buffer` adds the name of a scratch buffer to that set, which no pass reads.
+        if not path.startswith("optimizer") and not path.endswith("._non_persistent_buffers_set"):
             raise create_delay_error(f"{action} {path}", "assign it when the stage is built")
 
 
