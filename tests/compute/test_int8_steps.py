@@ -58,6 +58,8 @@ class Variant(nn.Module):
         if kind in ("conv1d", "table", "exempt"):
             self.up, self.down = Conv1D(96, WIDTH), Conv1D(WIDTH, 96)
             self.table, self.exempt = nn.Embedding(WIDTH, WIDTH), ExemptLinear(WIDTH, WIDTH)
+        if kind == "frozen":
+            self.first.requires_grad_(False)
         if kind == "tied":
             self.second.weight = self.first.weight
 
@@ -148,6 +150,7 @@ def test_gradients_approximate_those_of_float32(kind):
         ("conv1d", {"up", "down"}),
         ("functional", {"first", "second"}),
         ("table", {"first", "table"}),
+        ("frozen", {"first", "second"}),
         ("reversed", set()),
         ("exempt", set()),
     ],
@@ -193,7 +196,7 @@ def test_narrow_layers_keep_the_bits_of_float32(monkeypatch):
 
 @pytest.mark.usefixtures("select_core_count")
 @pytest.mark.parametrize("optimizer", ["adamw", "sgd"])
-@pytest.mark.parametrize("kind", ["plain", "tied", "written", "conv1d", "table"])
+@pytest.mark.parametrize("kind", ["plain", "tied", "written", "conv1d", "table", "frozen"])
 def test_step_has_the_same_bits_after_an_update_a_load_and_an_abort(kind, optimizer):
     running, reloaded = create_pipeline(kind, optimizer), create_pipeline(kind, optimizer)
     for step in range(5):

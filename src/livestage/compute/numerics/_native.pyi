@@ -1,3 +1,5 @@
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,6 +19,9 @@ def set_part_count(part_count: int, /) -> None:
 
 def set_operator_splitting(is_enabled: bool, /) -> bool:
     """See `native/split_operators.cpp`. Applies to the calling thread, and returns the previous setting."""
+
+def encode_item_identities(containers: list[Any], /) -> bytes:
+    """Return each container's length, and the addresses of its items, or of its keys and values."""
 
 def encode_boundary(address: int, count: int, payload: memoryview, /) -> bool:
     """Encode `count` float32 values at `address`. Return false for a NaN or a magnitude above 8192."""

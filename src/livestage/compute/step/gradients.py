@@ -81,6 +81,7 @@ class StageGradients:
                 has_bias = bias is not None and bias.shape == (weight.shape[is_transposed],)
                 for item in (None, bias) if has_bias else (None,):
                     layer = DeferredLinear(weight, item, self.mode, is_transposed)
+                    layer.allows_frozen_weight = item is None
                     self.products.setdefault(create_product_key(weight, item, is_transposed), layer)
         self._layers += self.products.values()
 
@@ -219,7 +220,7 @@ def _list_matrices(module: nn.Module) -> list[tuple[nn.Parameter, nn.Parameter |
         )
         for layer in module.modules()
         for weight in layer.parameters(recurse=False)
-        if _is_deferrable(weight)
+        if weight.dtype is torch.float32
         and weight.ndim == 2
         and min(weight.shape) >= MIN_INT8_FEATURE_COUNT
         and id(weight) not in exempt_ids

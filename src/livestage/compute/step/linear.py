@@ -47,6 +47,8 @@ class DeferredLinear:
         self.is_transposed = is_transposed
         self.mode = mode
         self.is_selected = True
+        self.allows_frozen_weight = False
+        """Whether int8 steps also use this layer while its weight has no gradient. It then has no bias."""
         self.inputs: list[torch.Tensor] = []
         self.output_gradients: list[torch.Tensor] = []
         self.weight = weight
@@ -64,10 +66,14 @@ class DeferredLinear:
 
     def supports_input(self, input: torch.Tensor) -> bool:
         weight, bias = self.weight, self.bias
+        if self.allows_frozen_weight and not weight.requires_grad:
+            is_enabled = self.quantized_weights is not None
+        else:
+            is_trained = weight.requires_grad and (bias is None or bias.requires_grad)
+            is_enabled = self.is_selected and (is_trained or not self.mode.is_exact)
         return (
-            self.is_selected
+            is_enabled
             and not self.mode.is_multiplying
-            and (not self.mode.is_exact or (weight.requires_grad and (bias is None or bias.requires_grad)))
             and input.dtype is torch.float32
             and input.layout == torch.strided
             and not torch.is_autocast_enabled("cpu")
@@ -175,6 +181,8 @@ class _LinearFunction(torch.autograd.Function):
             )
         else:  # Model code may differentiate or batch a backward pass that it starts.
             input_gradient = layer.multiply_in_float32(gradient.matmul, layer.transpose_if_needed(weight))
+        if layer.allows_frozen_weight and not context.needs_input_grad[1]:
+            return input_gradient, None, None, None
         # `_is_checkpoint_valid` is false inside `autograd.grad`, whose results must not reach `grad`.
         if layer.mode.is_deferring and (torch.autograd._is_checkpoint_valid() or not layer.mode.is_exact):  # type: ignore[no-untyped-call]
             if layer.mode.copies_operands:

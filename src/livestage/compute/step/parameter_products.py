@@ -74,7 +74,7 @@ def _find_transposed_parameter(matrix: torch.Tensor) -> torch.Tensor | None:
         and matrix.data_ptr() == base.data_ptr()
     ):
         return None
-    if not torch.is_grad_enabled():
+    if not (torch.is_grad_enabled() and base.requires_grad):
         return base
     node = matrix.grad_fn
     is_direct = (

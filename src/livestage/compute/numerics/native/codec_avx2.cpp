@@ -1,7 +1,7 @@
 // The gradient codec for CPUs with AVX2.
 #include <immintrin.h>
 
-#define KERNEL_TARGET __attribute__((target("avx2")))
+#define KERNEL_TARGET __attribute__((target("avx2,fma")))
 #define LANE_COUNT 8
 #include "codec_blocks.h"
 
@@ -12,6 +12,10 @@ template <int Distance>
 INLINE_KERNEL Floats swap_lanes(Floats values) {
   if constexpr (Distance < 4) return _mm256_permute_ps(values, Distance == 1 ? 0xB1 : 0x4E);
   return _mm256_permute2f128_ps(values, values, 1);
+}
+
+INLINE_KERNEL Floats add_signed(Floats addend, Floats values, Floats signs) {
+  return _mm256_fmadd_ps(values, signs, addend);
 }
 
 INLINE_KERNEL Floats look_up_lanes(const float (&table)[8], Words indexes) {

@@ -16,6 +16,10 @@ INLINE_KERNEL Floats swap_lanes(Floats values) {
   return _mm512_shuffle_f32x4(values, values, Distance == 4 ? 0xB1 : 0x4E);
 }
 
+INLINE_KERNEL Floats add_signed(Floats addend, Floats values, Floats signs) {
+  return _mm512_fmadd_ps(values, signs, addend);
+}
+
 INLINE_KERNEL Floats look_up_lanes(const float (&table)[8], Words indexes) {
   return _mm512_permutexvar_ps(__m512i(indexes), _mm512_castps256_ps512(_mm256_loadu_ps(table)));
 }

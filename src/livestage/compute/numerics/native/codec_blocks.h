@@ -1,5 +1,5 @@
 // The gradient codec's kernels, written once for all forms. The including file defines KERNEL_TARGET and
-// LANE_COUNT before this header, and the three lane functions after it. Every operation is IEEE-exact, and
+// LANE_COUNT before this header, and the four lane functions after it. Every operation is IEEE-exact, and
 // every reduction folds a block in halves, so LANE_COUNT does not change the bits.
 #pragma once
 
@@ -21,6 +21,8 @@ using Words = uint32_t __attribute__((vector_size(4 * LANE_COUNT)));
 // Lane i of the result is values[i ^ Distance].
 template <int Distance>
 INLINE_KERNEL Floats swap_lanes(Floats values);
+// Returns addend + values * signs, where each sign is 1 or -1, so fusing the two changes no bit.
+INLINE_KERNEL Floats add_signed(Floats addend, Floats values, Floats signs);
 // Lane i of the result is table[indexes[i]].
 INLINE_KERNEL Floats look_up_lanes(const float (&table)[8], Words indexes);
 // Lane i of the result is word i % WordCount of `source`.
@@ -89,7 +91,8 @@ INLINE_KERNEL void apply_hadamard(Floats* block) {
   UNROLL for (int i = 0; i < VECTOR_COUNT; ++i) {
     const Floats own = block[i];
     if constexpr (Distance < LANE_COUNT) {
-      block[i] = swap_lanes<Distance>(own) + flip_signs(own, get_element_indexes(0) / Distance << 31);
+      const Floats signs = flip_signs(Floats{} + 1, get_element_indexes(0) / Distance << 31);
+      block[i] = add_signed(swap_lanes<Distance>(own), own, signs);
     } else if (const int other = i ^ (Distance / LANE_COUNT); other > i) {
       block[i] = own + block[other];
       block[other] = own - block[other];

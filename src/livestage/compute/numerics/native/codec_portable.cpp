@@ -11,6 +11,10 @@ INLINE_KERNEL Floats swap_lanes(Floats values) {
   return Floats{values[Distance], values[1 ^ Distance], values[2 ^ Distance], values[3 ^ Distance]};
 }
 
+INLINE_KERNEL Floats add_signed(Floats addend, Floats values, Floats signs) {
+  return addend + values * signs;
+}
+
 INLINE_KERNEL Floats look_up_lanes(const float (&table)[8], Words indexes) {
   return Floats{table[indexes[0]], table[indexes[1]], table[indexes[2]], table[indexes[3]]};
 }

@@ -107,13 +107,13 @@ PyModuleDef module = {
 }  // namespace
 
 namespace livestage {
-extern PyMethodDef boundary_methods[], convolution_methods[], recurrence_methods[];
+extern PyMethodDef boundary_methods[], container_methods[], convolution_methods[], recurrence_methods[];
 extern PyMethodDef fast_methods[], int8_methods[], update_methods[];
 }
 
 PyMODINIT_FUNC PyInit__native() {
   PyObject* result = PyModule_Create(&module);
-  for (PyMethodDef* functions : {livestage::boundary_methods, livestage::convolution_methods,
+  for (PyMethodDef* functions : {livestage::boundary_methods, livestage::container_methods, livestage::convolution_methods,
                                  livestage::recurrence_methods,
                                  livestage::fast_methods, livestage::int8_methods, livestage::update_methods}) {
     if (result != nullptr && PyModule_AddFunctions(result, functions) != 0) Py_CLEAR(result);
