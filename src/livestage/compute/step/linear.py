@@ -150,16 +150,18 @@ class DeferredLinear:
 class _LinearFunction(torch.autograd.Function):
     @staticmethod
     def forward(
-        context: Any, input: torch.Tensor, weight: torch.Tensor, bias: torch.Tensor | None, layer: Any
+        context: Any,
+        input: torch.Tensor,
+        weight: torch.Tensor,
+        bias: torch.Tensor | None,
+        layer: DeferredLinear,
     ) -> torch.Tensor:
         context.save_for_backward(input, weight)
         context.layer = layer
-        output: torch.Tensor
         # For an input of another shape, `linear` raises PyTorch's own error.
         input_count = weight.shape[not layer.is_transposed]
         if (cache := layer.quantized_weights) is not None and input.shape[-1:] == (input_count,):
-            output = cache.quantize_weight(layer.weight).compute_output(input, bias, layer.is_transposed)
-            return output
+            return cache.quantize_weight(layer.weight).compute_output(input, bias, layer.is_transposed)
         output = layer.multiply_in_float32(
             nn.functional.linear, input, layer.transpose_if_needed(weight), bias
         )
