@@ -24,8 +24,9 @@ from livestage.compute.model import load_model
 from livestage.feed.column_names import normalize_name
 from livestage.feed.schema import Schema
 from livestage.forecasting.dataset import load_series
-from livestage.forecasting.evaluation import Forecaster, evaluate_forecaster
+from livestage.forecasting.evaluation import Forecaster
 from livestage.forecasting.jobs import create_forecaster_job, iterate_series_batches
+from livestage.forecasting.scoring import evaluate_forecaster
 from livestage.testbed.cluster import LocalCluster
 
 TRAIN_FRACTION = 0.8
@@ -71,7 +72,9 @@ def measure_validation(job, arguments):
     ):
         batch = safetensors.torch.load(payload)
         optimizer.zero_grad()
-        model.compute_loss(module(model.get_inputs(batch)), batch).backward()
+        inputs = model.get_inputs(batch)
+        output = module(*inputs) if isinstance(inputs, tuple) else module(inputs)
+        model.compute_loss(output, batch).backward()
         torch.nn.utils.clip_grad_norm_(module.parameters(), job.max_gradient_norm)
         optimizer.step()
         scheduler.step()

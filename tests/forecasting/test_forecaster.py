@@ -13,7 +13,7 @@ import torch
 
 from livestage.cli.main import main
 from livestage.compute.model import load_model
-from livestage.forecasting.evaluation import evaluate_forecaster, load_forecaster
+from livestage.forecasting.evaluation import load_forecaster
 from livestage.forecasting.jobs import (
     create_dense_job,
     create_forecaster_job,
@@ -22,6 +22,7 @@ from livestage.forecasting.jobs import (
     iterate_series_batches,
 )
 from livestage.forecasting.options import ForecasterOptions, get_forecaster_options
+from livestage.forecasting.scoring import evaluate_forecaster
 from livestage.forecasting.series import Series
 from livestage.forecasting.synthetic import generate_traffic
 from livestage.protocol.config_files import load_config, save_config
@@ -68,7 +69,7 @@ def test_scores_equal_a_direct_computation():
     class MeanForecaster:
         options = ForecasterOptions(patch_count=1, patch_length=5, horizon=3)
 
-        def predict_values(self, history):
+        def predict_values(self, history, covariates):
             return history.mean(axis=1, keepdims=True)
 
     generator = np.random.default_rng(0)

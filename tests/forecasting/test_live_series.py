@@ -93,7 +93,7 @@ def test_series_do_not_depend_on_the_sizes_in_which_they_are_stored_and_moved(tm
 
 
 def create_forecast(name, last_time, scale=SECONDS):
-    return SeriesForecast(name, TimeAxis(last_time, 60.0, scale), ["1", "2"], [1.5, float("nan")])
+    return SeriesForecast(name, TimeAxis(last_time, 60.0, scale), ["1", "2"], np.array([[1.5], [np.nan]]))
 
 
 @pytest.mark.parametrize(("stale_after_s", "limit_s", "index_limit_s"), [(None, 200, 20), (7, 7, 7)])

@@ -12,6 +12,8 @@ from livestage.feed.notices import Notices
 from livestage.feed.schema import Schema
 
 MAX_LISTED_SERIES = 40
+_ERROR_KEYS = ("model", "last_value", "day_before", "week_before", "linear")
+_QUANTILE_KEYS = ("pinball", "coverage")
 
 app = typer.Typer()
 
@@ -32,16 +34,19 @@ def evaluate_snapshot(
     stated_schema: Schema = DEFAULT_SCHEMA,
     is_json: JsonOption = False,
 ) -> None:
-    """Compare a snapshot's mean absolute error with that of the naive forecasts.
+    """Compare a snapshot's mean absolute error with that of the naive and linear forecasts.
 
     The result is out of sample only if the model was not trained on the scored part: feed it with
     --steps and the same --train-fraction.
     """
     from livestage.forecasting.dataset import load_series
-    from livestage.forecasting.evaluation import evaluate_forecaster, load_forecaster
+    from livestage.forecasting.evaluation import load_forecaster
+    from livestage.forecasting.scoring import evaluate_forecaster
     from livestage.forecasting.synthetic import generate_traffic
+    from livestage.forecasting.windows import state_known_columns
 
     forecaster = load_forecaster(snapshot, job)
+    stated_schema = state_known_columns(stated_schema, forecaster.options)
     all_series = generate_traffic(seed) if data is None else load_series(data, stated_schema)
     evaluation = evaluate_forecaster(forecaster, all_series, train_fraction)
     if is_json:
@@ -55,10 +60,16 @@ def evaluate_snapshot(
     )
     scores = [*(evaluation.series if len(evaluation.series) <= MAX_LISTED_SERIES else ()), evaluation.mean]
     name_width = max(6, *(len(score.name) for score in scores))
-    print(f"{'series':<{name_width}}  {'model':>7}  last value  day before")
+    keys = [*_ERROR_KEYS, *(key for key in _QUANTILE_KEYS if getattr(evaluation.mean, key) is not None)]
+    table = [["series", *(key.replace("_", " ") for key in keys)]]
     for score in scores:
-        day_before = "-" if score.day_before is None else f"{score.day_before:.3f}"
-        print(f"{score.name:<{name_width}}  {score.model:7.3f}  {score.last_value:10.3f}  {day_before:>10}")
+        values = [getattr(score, key) for key in keys]
+        table.append([score.name, *("-" if value is None else f"{value:.3f}" for value in values)])
+    for name, *cells in table:
+        columns = (cell.rjust(max(7, len(key))) for key, cell in zip(keys, cells, strict=True))
+        print(name.ljust(name_width), *columns, sep="  ")
+    for quantile, share in zip(evaluation.quantiles, evaluation.mean.shares_below or (), strict=True):
+        print(f"{share:.1%} of the values do not exceed q{quantile}.")
     skipped = evaluation.skipped_series
     Notices(print).report_names(f"Skipped {len(skipped)} series that are constant or too short", skipped)
     if evaluation.improvement is not None:

@@ -329,6 +329,7 @@ def feed_batches(
             has_earlier_model=has_earlier_model,
         )
         batcher = create_batcher(job)
+        stated_schema = batcher.extend_schema(stated_schema)
         proposer = select_proposer(batcher, stated_schema, job)
         state = resources.enter_context(open_state([] if steps else state_paths))
         on_progress = ProgressPrinter().print_progress if client else lambda _: None

@@ -110,6 +110,7 @@ def write_forecast(
 
     from livestage.forecasting.collector import load_collector
     from livestage.forecasting.fleet_forecast import FleetForecaster
+    from livestage.forecasting.windows import state_known_columns
 
     with contextlib.ExitStack() as stack:
         server = None
@@ -127,6 +128,7 @@ def write_forecast(
             timeout_s=timeout_s,
             on_retry=lambda cause: print_notice(f"repeating the refresh: {escape_text(cause)}"),
         )
+        stated_schema = state_known_columns(stated_schema, forecaster.options)
         if follow:
             every_s = every_s or DEFAULT_EVERY_S
             _follow_source(forecaster, data, stated_schema, output, server, every_s, stale_after_s)
@@ -155,11 +157,13 @@ def _forecast_from_snapshot(
 ) -> bytes:
     from livestage.forecasting.collector import load_collector
     from livestage.forecasting.evaluation import load_forecaster
-    from livestage.forecasting.forecast import ForecastRow, format_csv, iterate_forecasts
+    from livestage.forecasting.forecast import format_csv, iterate_forecasts, list_columns
+    from livestage.forecasting.windows import state_known_columns
 
     forecaster = load_forecaster(snapshot, job, "int8" if precision is Precision.INT8 else "float32")
+    schema = state_known_columns(schema, forecaster.options)
     rows = iterate_forecasts(forecaster, load_collector(data, schema).iterate_series())
-    return format_csv(ForecastRow._fields, rows)
+    return format_csv(list_columns(forecaster.options), (row.get_cells() for row in rows))
 
 
 def _follow_source(
@@ -207,9 +211,9 @@ def _follow_source(
 
 
 def _format_refresh(refresh: "Refresh", stale_times: list[float] | None = None) -> bytes:
-    from livestage.forecasting.forecast import ForecastRow, format_csv, format_unix_time
+    from livestage.forecasting.forecast import format_csv, format_unix_time
 
-    header = [*ForecastRow._fields, "step", "issued_at"]
+    header = [*refresh.columns, "step", "issued_at"]
     columns: list[tuple[object, ...]]
     columns = [(refresh.step, format_unix_time(refresh.issue_time))] * len(refresh.forecasts)
     if stale_times is not None:
@@ -217,7 +221,9 @@ def _format_refresh(refresh: "Refresh", stale_times: list[float] | None = None) 
         now = time.time()
         columns = [(*columns[0], "true" if now >= stale_time else "false") for stale_time in stale_times]
     pairs = zip(refresh.forecasts, columns, strict=True)
-    return format_csv(header, (row + extra for forecast, extra in pairs for row in forecast.iterate_rows()))
+    return format_csv(
+        header, (row.get_cells() + extra for forecast, extra in pairs for row in forecast.iterate_rows())
+    )
 
 
 def _write_output(output: Path | None, text: bytes) -> None:

@@ -63,7 +63,7 @@ def validate_model(
         has_earlier_model = bool(manifest.revision or client.get_predecessor_job_ids())
         batcher = create_job_batcher(manifest.config, rows_per_batch, seed, Notices(), has_earlier_model)
         proposer = select_proposer(batcher, stated_schema, manifest.config)
-        rows = open_source(source, stated_schema, batcher.notices, proposer)
+        rows = open_source(source, batcher.extend_schema(stated_schema), batcher.notices, proposer)
         return batcher.build_validation_batches(rows, train_fraction, batch_count)
 
     manifest: JobManifest

@@ -23,7 +23,6 @@ from livestage.compute.partition.evaluation_mode import set_evaluation_mode
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.state.stage_state import MODEL_ROOT
-from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.losses import (
     compute_scalar_loss,
     declares_loss_weight,
@@ -273,7 +272,8 @@ def _convert_output(value: object) -> object:
 def _compute_sums(model: PipelineModel, output: Any, batch: Mapping[str, torch.Tensor]) -> MetricSums:
     weight = float(model.compute_loss_weight(batch))
     normalize_loss_weights([weight])  # Refuses a negative weight.
-    compute_metrics = compute_forecast_metrics if is_built_in_forecaster(model) else model.compute_metrics
+    is_released_forecaster = type(model).__module__ == "livestage.forecasting.model"
+    compute_metrics = compute_forecast_metrics if is_released_forecaster else model.compute_metrics
     metrics = compute_metrics(output, batch)  # Before the loss, which may write to its arguments.
     if not isinstance(metrics, Mapping) or len(metrics) > MAX_METRIC_COUNT:
         raise InvalidInputError(

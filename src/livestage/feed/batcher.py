@@ -23,6 +23,10 @@ class Batcher(abc.ABC):
         self.rows_per_batch = rows_per_batch
         self.notices = notices
 
+    def extend_schema(self, stated: Schema) -> Schema:
+        """Return `stated` with the keys that the model states."""
+        return stated
+
     @abc.abstractmethod
     def copy_model(self, other: Self) -> None:
         """Build the next batches with the model of `other`. The rows and `rows_per_batch` stay."""

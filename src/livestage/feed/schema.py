@@ -53,9 +53,11 @@ class Role(enum.StrEnum):
     RISING_GAUGE = enum.auto()
     COUNTER = enum.auto()
     COUNTER32 = enum.auto()
+    KNOWN = enum.auto()
+    """Numbers that are known in advance. They are inputs for the series of their id, and are not forecast."""
 
 
-VALUE_ROLES = frozenset({Role.VALUE, Role.GAUGE, Role.RISING_GAUGE, Role.COUNTER, Role.COUNTER32})
+VALUE_ROLES = frozenset({Role.VALUE, Role.GAUGE, Role.RISING_GAUGE, Role.COUNTER, Role.COUNTER32, Role.KNOWN})
 INDEX_FORMAT = "index"
 DATE_FORMATS = ("date", "dmy", "mdy", "ymd")
 NAMED_TIME_FORMATS = (*DATE_FORMATS, "unix", "spreadsheet", "week", INDEX_FORMAT)

@@ -14,12 +14,20 @@ from livestage.feed.rows import Rows
 from livestage.feed.schema import VALUE_ROLES, Role, Schema
 from livestage.feed.source import Source
 from livestage.forecasting.collector import read_series
+from livestage.forecasting.covariates import load_holidays
 from livestage.forecasting.dataset import SeriesDataset
 from livestage.forecasting.id_checks import IdMonitor
-from livestage.forecasting.options import FORECASTER_MODEL, get_forecaster_options
+from livestage.forecasting.options import FORECASTER_MODEL
+from livestage.forecasting.planning_options import load_forecaster_options
 from livestage.forecasting.series import FloatArray, Series
 from livestage.forecasting.series_keys import create_key
-from livestage.forecasting.windows import AnyWindowOptions, sample_batch, select_training_series
+from livestage.forecasting.windows import (
+    AnyWindowOptions,
+    get_planning,
+    sample_batch,
+    select_training_series,
+    state_known_columns,
+)
 from livestage.protocol.api import MAX_INTEGER
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError
@@ -79,6 +87,7 @@ class WindowBatcher(SeriesBatcher):
         super().__init__(rows_per_batch or model_options.batch_rows, notices)
         self.dataset = SeriesDataset(Schema(), notices, MAX_RETAINED_OBSERVATIONS)
         self._model_options = model_options
+        load_holidays(get_planning(model_options))  # Its errors precede those of the rows.
         self._seed = seed
         self._monitor = IdMonitor(is_stream=True)
         self._counts = RowCounts()
@@ -89,6 +98,9 @@ class WindowBatcher(SeriesBatcher):
 
     def get_model_options(self) -> AnyWindowOptions:
         return self._model_options
+
+    def extend_schema(self, stated: Schema) -> Schema:
+        return state_known_columns(stated, self._model_options)
 
     def copy_model(self, other: Self) -> None:
         self._model_options = other._model_options
@@ -186,7 +198,7 @@ class WindowBatcher(SeriesBatcher):
         if expired_count := dataset.store.expired_count - expired_count:
             self.notices.report_once(
                 f"{rows.source_name}: {expired_count} values from line {rows.line_numbers[0]} on are older "
-                f"than the {MAX_RETAINED_OBSERVATIONS} that their series retain, and are not used now"
+                f"than the {dataset.store.max_count} that their series retain, and are not used now"
             )
 
     def encode_state(self) -> Iterator[bytes]:
@@ -256,7 +268,7 @@ class WindowBatcher(SeriesBatcher):
 
 def create_batcher(job: JobConfig, rows_per_batch: int | None, seed: int, notices: Notices) -> Batcher:
     if job.model == FORECASTER_MODEL:
-        return WindowBatcher(get_forecaster_options(job), rows_per_batch, seed, notices)
+        return WindowBatcher(load_forecaster_options(job), rows_per_batch, seed, notices)
     # These import PyTorch, which the built-in forecaster's feed avoids.
     from livestage.compute.model import load_model
     from livestage.feed.row_batcher import RowBatcher

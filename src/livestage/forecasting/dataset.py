@@ -42,6 +42,10 @@ MAX_CACHED_SERIES = 1024
 MAX_PREVIEWED_SERIES = 8
 """Of each metric."""
 MAX_PART_OBSERVATIONS = 1 << 20
+MAX_FULL_SERIES_COUNT = 100_000
+"""More series of a stream share the observations that this many would retain."""
+MAX_INSERTED_COUNT = 512
+"""Sorting all series is faster than inserting more than this many."""
 MAX_EXCESS_RATIO = 1.25
 """A series discards old slots once it has this multiple of those that it retains."""
 MIN_UNIX_TIME = 1e8
@@ -67,20 +71,46 @@ class StoredSummary(Struct, frozen=True):
 class SeriesDataset:
     def __init__(self, schema: Schema, notices: Notices, max_observation_count: int | None = None) -> None:
         """With `max_observation_count`, it is a stream's, whose series retain that many observations."""
+        self._schema: Schema | None = None
         self.schema = schema
         self.index = SeriesIndex()
         self.store = SeriesStore(max_observation_count)
         self._gaps = SeriesStore(max_observation_count)
         self._max_observation_count = max_observation_count
+        self._max_observation_count = max_observation_count
         self._is_stream = max_observation_count is not None
         self.omits_undecided_rows = self._is_stream
         """Whether recent rows that share a slot wait for later ones. Training on them cannot be undone."""
         self.roles = MetricRoles(self.index, self._get_sample, notices, self._is_stream)
-        self.trainable_indices: list[int] = []
-        """The series that have `MIN_OBSERVATION_COUNT` observations, in the order of their keys."""
+        self._sorted_indices: list[int] = []
+        self._unsorted_indices: list[int] = []
         self._notices = notices
         self._time_table = TimeTable()
         self._cache: dict[int, Series] = {}
+
+    @property
+    def schema(self) -> Schema:
+        assert self._schema is not None
+        return self._schema
+
+    @schema.setter
+    def schema(self, schema: Schema) -> None:
+        if schema is not self._schema:
+            self._schema = schema
+            self._known_names = [name for name, role in schema.columns.items() if role is Role.KNOWN]
+
+    @property
+    def trainable_indices(self) -> list[int]:
+        """The series that have `MIN_OBSERVATION_COUNT` observations, in the order of their keys."""
+        added, self._unsorted_indices = self._unsorted_indices, []
+        if len(added) > MAX_INSERTED_COUNT:
+            self._sorted_indices = sorted(
+                self._sorted_indices + added, key=self.index.encoded_keys.__getitem__
+            )
+        else:
+            for series_index in added:
+                bisect.insort(self._sorted_indices, series_index, key=self.index.encoded_keys.__getitem__)
+        return self._sorted_indices
 
     def convert_rows(self, rows: Rows) -> tuple[Observations, IndexArray]:
         """Return the observations and the row index of each. A time table takes effect now, and has none."""
@@ -96,6 +126,8 @@ class SeriesDataset:
     def add_observations(self, observations: Observations) -> Mask:
         """See `SeriesStore.add_observations`."""
         self.store.reserve_series(len(self.index.encoded_keys))
+        if self._max_observation_count and (count := len(self.index.encoded_keys)) > MAX_FULL_SERIES_COUNT:
+            self.store.limit_count(self._max_observation_count * MAX_FULL_SERIES_COUNT // count)
         changed = np.unique(observations.series_indices)
         short = changed[self.store.counts[changed] < MIN_OBSERVATION_COUNT]
         is_new = self.store.add_observations(observations)
@@ -103,7 +135,7 @@ class SeriesDataset:
             del self._cache[series_index]
         for series_index in short[self.store.counts[short] >= MIN_OBSERVATION_COUNT].tolist():
             if get_stated_role(key := self.index.get_key(series_index), self.schema) is not Role.IGNORE:
-                bisect.insort(self.trainable_indices, series_index, key=self.index.encoded_keys.__getitem__)
+                self._unsorted_indices.append(series_index)
                 self.roles.members.setdefault(get_role_key(key), []).append(series_index)
         return is_new
 
@@ -150,7 +182,7 @@ class SeriesDataset:
             if len(self._cache) == MAX_CACHED_SERIES:
                 self._cache.clear()
             self._cache[series_index] = self._build_series(series_index)
-        return self._cache[series_index]
+        return self._add_known_columns(series_index, self._cache[series_index])
 
     def check_collisions(self, series_index: int) -> None:
         self._create_checked_grid(series_index, is_counter=False)
@@ -170,7 +202,7 @@ class SeriesDataset:
         name_counts = Counter(self.index.get_key(index).get_name() for index in self.trainable_indices)
         empty_names, gap_names = [], []
         for series_index in self.trainable_indices:
-            series = self._build_series(series_index)
+            series = self._add_known_columns(series_index, self._build_series(series_index))
             if name_counts[series.name] > 1:
                 series = replace(
                     series, name=f"{','.join(self.index.get_key(series_index).kinds)}/{series.name}"
@@ -204,19 +236,21 @@ class SeriesDataset:
             )
 
     def report_unused_data(self) -> None:
-        keys, schema = list(map(self.index.get_key, range(len(self.index.encoded_keys)))), self.schema
-        is_short = self.store.counts < MIN_OBSERVATION_COUNT
+        schema, keys = self.schema, self.index.encoded_keys
+        short_indices = np.flatnonzero(self.store.counts[: len(keys)] < MIN_OBSERVATION_COUNT).tolist()
+        short_keys = map(self.index.get_key, short_indices)
         self._notices.report_names(
             f"series that are not used until they have {MIN_OBSERVATION_COUNT} observations",
-            [key.get_name() for index, key in enumerate(keys) if is_short[index]],
+            [key.get_name() for key in short_keys if key.column not in self._known_names],
         )
         empty_names = {name for name, role in schema.columns.items() if role in VALUE_ROLES}
-        empty_names -= {key.column for key in keys}
+        empty_names -= self.index.list_columns()
         self._notices.report_names(
             "columns that are not used, because they have no number", sorted(empty_names)
         )
         if stated_names := set(schema.counter_columns or ()):
-            stated_names -= {normalize_name(part) for key in keys for part in (*key.cells, key.column)}
+            for key in map(self.index.get_key, range(len(keys))):
+                stated_names -= set(map(normalize_name, (*key.cells, key.column)))
             self._notices.report_names("--counter-column matches no series", sorted(stated_names))
 
     def encode_parts(self) -> Iterator[bytes]:
@@ -249,6 +283,22 @@ class SeriesDataset:
             indices = np.repeat(self.index.add_keys(part.encoded_keys), np.frombuffer(part.counts, "<i8"))
             points, file_labels = np.frombuffer(part.points, "<c16"), np.frombuffer(part.file_labels, "<u4")
             self.add_observations(Observations(indices, points, file_labels))
+
+    def _add_known_columns(self, series_index: int, series: Series) -> Series:
+        """Different values of one time are averaged, as a gauge's are."""
+        known = {}
+        for name in self._known_names:
+            known_index = self.index.find_series(self.index.get_key(series_index)._replace(column=name))
+            if known_index is not None and self.store.counts[known_index]:
+                times, values = self._get_sample(known_index)
+                starts = np.flatnonzero(np.diff(times, prepend=-np.inf))
+                times, values = (
+                    times[starts],
+                    np.add.reduceat(values, starts) / np.diff(starts, append=len(times)),
+                )
+                has_table = self._time_table.scale is not None and not self._has_dates(times)
+                known[name] = self._time_table.convert_indices(times) if has_table else times, values
+        return replace(series, known=known) if known else series
 
     def _get_sample(self, series_index: int) -> Sample:
         return Sample(*self.store.get_observations(series_index)[:2])

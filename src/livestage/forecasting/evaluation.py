@@ -1,9 +1,4 @@
-"""Scores a forecaster and the naive forecasts on the later part of each series.
-
-A series is split at a fraction of its slots. Forecasts are made from every origin whose targets all lie
-after the split, and only observed targets count. Errors are divided by the standard deviation of the values
-before the split, averaged per series, and then averaged over the series with equal weight.
-"""
+"""Loads a snapshot as an unsplit forecaster, for `evaluate` and `forecast`."""
 
 import contextvars
 import functools
@@ -11,10 +6,10 @@ from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 import safetensors
 import torch
-from msgspec import Struct
 from msgspec.structs import replace
 from torch import nn
 from torch.utils._pytree import tree_leaves, tree_map
@@ -36,43 +31,29 @@ from livestage.compute.state.counters import extrapolate_counters, find_counters
 from livestage.compute.state.initial_weights import resolve_build_version
 from livestage.compute.state.object_graph import Change, ObjectGraph
 from livestage.compute.state.optimizer import step_scheduler
+from livestage.forecasting.covariates import Covariates
 from livestage.forecasting.model import TrafficForecaster
 from livestage.forecasting.options import FORECASTER_MODEL
-from livestage.forecasting.series import FloatArray, IndexArray, Series
-from livestage.forecasting.time_scales import SECONDS_PER_DAY
+from livestage.forecasting.planning_model import SETTINGS_NAME, PlanningForecaster, decode_settings
+from livestage.forecasting.planning_options import load_forecaster_options
+from livestage.forecasting.series import FloatArray
 from livestage.forecasting.trained_state import TrainedStateLoader
 from livestage.forecasting.window_model import WindowModel, check_forecast
-from livestage.forecasting.windows import AnyWindowOptions, build_history_batch, restore_values
+from livestage.forecasting.windows import (
+    AnyWindowOptions,
+    build_history_batch,
+    create_example_covariates,
+    get_planning,
+    restore_values,
+)
 from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, MatmulPrecision
 from livestage.protocol.text import format_names
 from livestage.storage.snapshots import SnapshotReader
 
-ORIGINS_PER_PASS = 256
 _TRIAL_ROW_COUNT = 32
 _LONG_STEP_COUNT = 10_000_000
-
-
-class Score(Struct, frozen=True):
-    """Mean absolute errors over all steps of the horizon, in standard deviations."""
-
-    name: str
-    model: float
-    last_value: float
-    day_before: float | None
-    """`None` if the interval is unknown, the horizon is longer than a day, or the data lacks that day."""
-
-
-class Evaluation(Struct, frozen=True):
-    horizon: int
-    log_scale: bool
-    mean: Score
-    improvement: float | None
-    """1 - model / the better naive forecast. `None` if that forecast is exact."""
-    series: list[Score]
-    skipped_series: list[str]
-    """Those that are constant before the split, or too short after it."""
 
 
 class Forecaster:
@@ -98,34 +79,37 @@ class Forecaster:
         install_threaded_operators()
         self._is_int8 = True
 
-    def predict_values(self, history: FloatArray) -> FloatArray:
+    def predict_values(self, history: FloatArray, covariates: Covariates | None = None) -> FloatArray:
         """Map [rows, context_length] values to the [rows, horizon] values that follow them.
 
+        With `quantiles`, the result is [rows, horizon, levels]. `windows.read_windows` gives `covariates`.
         Only a row with a negative value can have a negative forecast.
         """
         history = np.asanyarray(history, np.float64)  # Differences of integers can overflow.
         try:
-            return self._predict_rows(history)
+            return self._predict_rows(history, covariates)
         except InvalidInputError:
             if len(history) == 1:  # A model with `squeeze()` needs a second row, which must have no effect.
                 with suppress_model_errors():
+                    repeated = None if covariates is None else np.repeat(covariates, 2, axis=0)
                     first, second = (
-                        self._predict_rows(np.concatenate([history, row]))[:1]
-                        for row in (history, _create_history(self, 1))
+                        self._predict_rows(np.concatenate([history, row]), repeated)[:1]
+                        for row in (history, _create_inputs(self, 1)[0])
                     )
                     if not _are_different(first, second):
                         return first
             raise
 
-    def _predict_rows(self, history: FloatArray) -> FloatArray:
-        batch = build_history_batch(history, self.options)
+    def _predict_rows(self, history: FloatArray, covariates: Covariates | None) -> FloatArray:
+        batch = build_history_batch(history, self.options, covariates)
         with torch.no_grad(), report_model_errors("the forecast"):
             tensors = {name: torch.from_numpy(array) for name, array in batch.items()}
             context = contextvars.copy_context()
             context.run(are_fast_operators_enabled.set, self._is_int8)
             output = context.run(self._call_module, tensors)
             if isinstance(self._model, WindowModel):
-                output = check_forecast(self._model.get_forecast(output), len(history), self.options.horizon)
+                sizes = len(history), self.options.horizon, get_planning(self.options).levels
+                output = check_forecast(self._model.get_forecast(output), *sizes)
         return restore_values(history, output.double().numpy())
 
     def find_changes(self) -> dict[str, Change]:
@@ -186,8 +170,9 @@ class Forecaster:
         return call_module(self._module, inputs if isinstance(inputs, tuple) else (inputs,))
 
 
-def _create_history(forecaster: Forecaster, row_count: int) -> FloatArray:
-    return np.random.default_rng(1).normal(size=(row_count, forecaster.options.context_length))
+def _create_inputs(forecaster: Forecaster, row_count: int) -> tuple[FloatArray, Covariates]:
+    history = np.random.default_rng(1).normal(size=(row_count, forecaster.options.context_length))
+    return history, create_example_covariates(forecaster.options, row_count)
 
 
 def _find_row_state(load_copy: Callable[[], Forecaster]) -> set[str]:
@@ -198,7 +183,7 @@ def _find_row_state(load_copy: Callable[[], Forecaster]) -> set[str]:
         if not (shapes := forecaster.get_changed_shapes()):
             return set()
         with suppress_model_errors():
-            forecaster.predict_values(_create_history(forecaster, _TRIAL_ROW_COUNT + 1))
+            forecaster.predict_values(*_create_inputs(forecaster, _TRIAL_ROW_COUNT + 1))
             return set()
         forecaster = load_copy()
         forecaster.train_transient_state(_TRIAL_ROW_COUNT // 2)
@@ -210,7 +195,7 @@ def _find_row_state(load_copy: Callable[[], Forecaster]) -> set[str]:
         }
         forecaster.restore_values(paths)
         with suppress_model_errors():
-            forecaster.predict_values(_create_history(forecaster, _TRIAL_ROW_COUNT + 1))
+            forecaster.predict_values(*_create_inputs(forecaster, _TRIAL_ROW_COUNT + 1))
             return paths
         # A flag of the same object marks that state as present.
         nodes = {changes[path].node for path in paths}
@@ -251,7 +236,7 @@ def _find_mixed_state(load_copy: Callable[[], Forecaster], row_paths: Iterable[s
                     )
                     change.node.write_value(change.name, value)
                 with seed_generators(2):
-                    forecasts.append(forecaster.predict_values(_create_history(forecaster, _TRIAL_ROW_COUNT)))
+                    forecasts.append(forecaster.predict_values(*_create_inputs(forecaster, _TRIAL_ROW_COUNT)))
             if _are_different(*forecasts):
                 return path
     return None
@@ -270,7 +255,7 @@ def _needs_full_state(
                     forecaster.train_transient_state(step_count=step_count)
             forecaster.restore_values(row_paths)
             with seed_generators(2):
-                return forecaster.predict_values(_create_history(forecaster, _TRIAL_ROW_COUNT))
+                return forecaster.predict_values(*_create_inputs(forecaster, _TRIAL_ROW_COUNT))
         return None
 
     return (expected := compute_forecast(0)) is not None and any(
@@ -325,11 +310,11 @@ def _load_float_forecaster(snapshot: Path, job_path: Path | None) -> Forecaster:
             forecaster.restore_values(row_paths)
             return forecaster
     try:
-        model = TrafficForecaster(**_infer_options(weights))
+        model = _create_built_in_model(weights, job)
         with torch.device("meta"):
             module = model.build_stage(0, 1)
         module.load_state_dict(weights, assign=True)
-    except (KeyError, IndexError, RuntimeError, InvalidInputError) as error:
+    except (KeyError, IndexError, RuntimeError, InvalidInputError, msgspec.DecodeError) as error:
         raise InvalidInputError(
             f"snapshot {str(snapshot)!r} is not of the built-in forecaster; loading it raised {error!r}. "
             "For a WindowModel, pass --job"
@@ -377,72 +362,19 @@ def _build_stage(job: JobConfig, stage: int, model: WindowModel) -> nn.Module:
     return executor.module
 
 
-def evaluate_forecaster(
-    forecaster: Forecaster, all_series: Sequence[Series], train_fraction: float = 0.8
-) -> Evaluation:
-    if not 0 < train_fraction < 1:
-        raise InvalidInputError(f"--train-fraction is {train_fraction}, expected a value between 0 and 1")
-    options = forecaster.options
-    scores = [
-        _score_series(forecaster, series.apply_log_scale() if options.log_scale else series, train_fraction)
-        for series in all_series
-    ]
-    scored = [score for score in scores if score is not None]
-    if not scored:
-        raise InvalidInputError(
-            f"none of the {len(scores)} series varies before --train-fraction {train_fraction} and has "
-            f"{options.horizon} slots after it"
-        )
-    day_before = [score.day_before for score in scored if score.day_before is not None]
-    mean = Score(
-        "mean",
-        float(np.mean([score.model for score in scored])),
-        float(np.mean([score.last_value for score in scored])),
-        float(np.mean(day_before)) if len(day_before) == len(scored) else None,
-    )
-    naive = mean.last_value if mean.day_before is None else min(mean.last_value, mean.day_before)
-    skipped = [series.name for series, score in zip(all_series, scores, strict=True) if score is None]
-    improvement = 1 - mean.model / naive if naive else None
-    return Evaluation(options.horizon, options.log_scale, mean, improvement, scored, skipped)
+def _create_built_in_model(weights: dict[str, torch.Tensor], job: JobConfig | None) -> TrafficForecaster:
+    """`job` can name another `holidays_file`, for a host that lacks the path in the snapshot."""
+    options = _infer_options(weights)
+    if SETTINGS_NAME not in weights:
+        return TrafficForecaster(**options)
+    planning = decode_settings(weights)
+    if job is not None and (path := get_planning(load_forecaster_options(job)).holidays_file):
+        planning = replace(planning, holidays_file=planning.holidays_file and path)
+    options["horizon"] //= len(planning.levels) or 1
+    return PlanningForecaster(**options, **msgspec.structs.asdict(planning))
 
 
-def _score_series(forecaster: Forecaster, series: Series, train_fraction: float) -> Score | None:
-    options = forecaster.options
-    training_values = series.select_prefix(train_fraction).values
-    split_slot = series.get_split_slot(train_fraction)
-    origins = _list_origins(series, split_slot, options)
-    if not len(origins) or not len(training_values) or np.ptp(training_values) == 0:
-        return None
-    day_slots = round(SECONDS_PER_DAY / series.interval_s) if series.interval_s else 0
-    has_day_before = day_slots >= options.horizon and _has_day_before(series, split_slot, day_slots)
-    error_sums, target_count = np.zeros(3), 0
-    for start in range(0, len(origins), ORIGINS_PER_PASS):
-        origin_column = origins[start : start + ORIGINS_PER_PASS, None]
-        history, _ = series.get_values(origin_column + np.arange(1 - options.context_length, 1))
-        target_slots = origin_column + np.arange(1, options.horizon + 1)
-        targets, is_observed = series.get_values(target_slots)
-        day_before, _ = series.get_values(target_slots - day_slots)
-        forecasts = (forecaster.predict_values(history), history[:, -1:], day_before)
-        error_sums += [np.abs(forecast - targets)[is_observed].sum() for forecast in forecasts]
-        target_count += int(is_observed.sum())
-    model, last_value, day = (error_sums / target_count / training_values.std()).tolist()
-    return Score(series.name, model, last_value, day if has_day_before else None)
-
-
-def _has_day_before(series: Series, split_slot: int, day_slots: int) -> bool:
-    """Whether the series starts a day before every target, and was observed then for most of them."""
-    slots = series.slots[series.slots >= split_slot] - day_slots
-    return bool(slots[0] >= 0 and series.get_values(slots)[1].mean() >= 0.5)
-
-
-def _list_origins(series: Series, split_slot: int, options: AnyWindowOptions) -> IndexArray:
-    """Return the last history slot of each forecast that has an observed target."""
-    targets = series.slots[series.slots >= split_slot]
-    origins = np.unique(targets[:, None] - np.arange(1, options.horizon + 1))
-    return origins[(origins >= split_slot - 1) & (origins + options.horizon < series.slot_count)]
-
-
-def _infer_options(weights: dict[str, torch.Tensor]) -> dict[str, object]:
+def _infer_options(weights: dict[str, torch.Tensor]) -> dict[str, Any]:
     width, patch_length = weights["embedding.projection.weight"].shape[0:2]
     block_count = sum(name.endswith(".norm.weight") for name in weights)
     expert_count = sum(name.startswith("block0.feed_forward.") for name in weights) // 2

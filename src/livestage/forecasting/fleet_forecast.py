@@ -11,12 +11,19 @@ from livestage.client import Client
 from livestage.feed.model_updates import check_model_code
 from livestage.feed.notices import Notices
 from livestage.forecasting.batcher import WindowBatcher, create_batcher
-from livestage.forecasting.forecast import SeriesForecast, SeriesGroup, create_forecasts, iterate_groups
+from livestage.forecasting.forecast import (
+    SeriesForecast,
+    SeriesGroup,
+    create_forecasts,
+    iterate_groups,
+    list_columns,
+)
 from livestage.forecasting.series import Series
 from livestage.forecasting.windows import (
     AnyWindowOptions,
     build_history_batch,
     check_forecast_shape,
+    get_planning,
     restore_values,
 )
 from livestage.protocol.errors import InvalidInputError
@@ -29,6 +36,8 @@ class Refresh(NamedTuple):
     issue_time: int
     """The Unix time at which the forecasts were complete."""
     forecasts: list[SeriesForecast]
+    columns: list[str]
+    """The names of the cells in a forecast's rows."""
 
 
 class FleetForecaster:
@@ -48,19 +57,18 @@ class FleetForecaster:
         def build_batches(manifest: JobManifest) -> Iterator[dict[str, NDArray[Any]]]:
             if self._follow_update(manifest) or not groups:
                 groups[:] = iterate_groups(read_series(self.options), self.options)
-            # A model with `squeeze()` needs a second row.
-            histories = (np.repeat(item.history, 1 + (len(item.names) == 1), axis=0) for item in groups)
-            return (build_history_batch(history, self.options) for history in histories)
+            return (_build_batch(group, self.options) for group in groups)
 
         outputs, step = self._client.predict(
             build_batches, result_kind=ResultKind.FORECAST, **self._predict_options
         )
         forecasts: list[SeriesForecast] = []
         for group, output in zip(groups, outputs, strict=True):
-            check_forecast_shape(output, np.ndarray, max(2, len(group.names)), self.options.horizon)
+            sizes = max(2, len(group.names)), self.options.horizon, get_planning(self.options).levels
+            check_forecast_shape(output, np.ndarray, *sizes)
             predictions = restore_values(group.history, output[: len(group.names)])
             forecasts += create_forecasts(group, predictions, self.options)
-        return Refresh(step, int(time.time()), forecasts)
+        return Refresh(step, int(time.time()), forecasts, list_columns(self.options))
 
     def _follow_update(self, manifest: JobManifest) -> bool:
         """Return whether the options have changed."""
@@ -72,6 +80,13 @@ class FleetForecaster:
             self.options = _load_window_options(manifest)
         self._manifest = manifest
         return is_changed
+
+
+def _build_batch(group: SeriesGroup, options: AnyWindowOptions) -> dict[str, NDArray[Any]]:
+    """A model with `squeeze()` needs a second row."""
+    rows = [0, 0] if len(group.names) == 1 else slice(None)
+    covariates = None if group.covariates is None else group.covariates[rows]
+    return build_history_batch(group.history[rows], options, covariates)
 
 
 def _load_window_options(manifest: JobManifest) -> AnyWindowOptions:

@@ -9,10 +9,12 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
+from livestage.feed.notices import Notices
+from livestage.forecasting.covariates import Covariates, load_holidays
 from livestage.forecasting.options import ForecasterOptions
 from livestage.forecasting.series import FloatArray, Series, TimeAxis
-from livestage.forecasting.time_scales import EPOCH
-from livestage.forecasting.windows import AnyWindowOptions
+from livestage.forecasting.time_scales import EPOCH, SECONDS_PER_DAY
+from livestage.forecasting.windows import AnyWindowOptions, get_planning, read_windows, split_forecast
 from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -29,6 +31,11 @@ class ForecastRow(NamedTuple):
     """In UTC, or the index if the data has no dates."""
     value: float
     """In the data's base unit. For a cumulative counter, the increase during the interval before `time`."""
+    quantiles: Sequence[float] = ()
+
+    def get_cells(self) -> tuple[object, ...]:
+        """In the order of `list_columns`."""
+        return self.series, self.time, self.value, *self.quantiles
 
 
 class SeriesGroup(NamedTuple):
@@ -38,16 +45,23 @@ class SeriesGroup(NamedTuple):
     axes: list[TimeAxis]
     history: FloatArray
     """[series, context_length], on the model's scale."""
+    covariates: Covariates | None
 
 
 class SeriesForecast(NamedTuple):
     name: str
     axis: TimeAxis
     times: Sequence[str]
-    values: list[float]
+    values: FloatArray
+    """[horizon, 1 + quantiles]."""
 
     def iterate_rows(self) -> Iterator[ForecastRow]:
-        return map(ForecastRow, itertools.repeat(self.name), self.times, self.values)
+        values, quantiles = self.values[:, 0].tolist(), self.values[:, 1:].tolist()
+        return map(ForecastRow, itertools.repeat(self.name), self.times, values, quantiles)
+
+
+def list_columns(options: AnyWindowOptions) -> list[str]:
+    return ["series", "time", "value", *(f"q{quantile}" for quantile in get_planning(options).quantiles)]
 
 
 def count_batch_rows(options: AnyWindowOptions) -> int:
@@ -58,17 +72,43 @@ def count_batch_rows(options: AnyWindowOptions) -> int:
 
 
 def iterate_groups(all_series: Iterable[Series], options: AnyWindowOptions) -> Iterator[SeriesGroup]:
-    """The fleet and a snapshot get the same batches."""
-    offsets, remaining = np.arange(-options.context_length, 0), iter(all_series)
+    """The fleet and a snapshot get the same batches. They omit a series without its known columns' values."""
+    planning, notices, remaining = get_planning(options), Notices(), iter(all_series)
+    omitted_names: list[str] = []
+    has_group = False
     while group := list(itertools.islice(remaining, count_batch_rows(options))):
         scaled = [series.apply_log_scale() for series in group] if options.log_scale else group
-        history = [
-            series.get_values(series.slot_count + series.axis.trailing_slot_count + offsets)[0]
-            for series in scaled
-        ]
-        yield SeriesGroup(
-            [series.name for series in group], [series.axis for series in group], np.stack(history)
+        origins = [(series, series.slot_count + series.axis.trailing_slot_count) for series in scaled]
+        values, _, is_known, covariates = read_windows(origins, options)
+        _report_expired_holidays(*origins[0], options, notices)
+        is_complete = np.asarray(is_known[:, options.context_length :].all(axis=1))
+        omitted_names += [series.name for series in itertools.compress(group, ~is_complete)]
+        if group := list(itertools.compress(group, is_complete)):
+            has_group = True
+            yield SeriesGroup(
+                [series.name for series in group],
+                [series.axis for series in group],
+                values[is_complete, : options.context_length],
+                None if covariates is None else covariates[is_complete],
+            )
+    lacked = f"numbers in known_columns {list(planning.known_columns)} for all {options.horizon} next slots"
+    if omitted_names and not has_group:
+        raise InvalidInputError(
+            f"no series, such as {omitted_names[0]}, has {lacked}. Add rows with those times, ids and "
+            "columns, and with empty values"
         )
+    notices.report_names(f"series that have no forecast, because they lack {lacked}", omitted_names)
+
+
+def _report_expired_holidays(series: Series, slot: int, options: AnyWindowOptions, notices: Notices) -> None:
+    planning = get_planning(options)
+    for day in load_holidays(planning)[-1:].tolist():
+        next_year = (year := (EPOCH + timedelta(day)).year) + 1
+        end_day = np.datetime64(f"{next_year:04}-01-01").astype(np.int64)
+        if series.get_times(np.array([slot + options.horizon - 1]))[0] >= end_day * SECONDS_PER_DAY:
+            notices.report_once(
+                f"holidays_file {planning.holidays_file!r} ends in {year}, so later days count as no holidays"
+            )
 
 
 def create_forecasts(
@@ -78,15 +118,18 @@ def create_forecasts(
     if options.log_scale:
         predictions = np.sign(predictions) * np.expm1(np.abs(predictions))
     times: dict[TimeAxis, list[str]] = {}
-    for name, axis, values in zip(group.names, group.axes, predictions.tolist(), strict=True):
+    median, quantiles = split_forecast(predictions, get_planning(options))
+    columns = np.dstack([median, quantiles])
+    for name, axis, values in zip(group.names, group.axes, columns, strict=True):
         if axis not in times:
-            times[axis] = [_format_time(name, axis, step) for step in range(1, len(values) + 1)]
+            times[axis] = [_format_time(name, axis, step) for step in range(1, options.horizon + 1)]
         yield SeriesForecast(name, axis, times[axis], values)
 
 
 def iterate_forecasts(forecaster: "Forecaster", all_series: Iterable[Series]) -> Iterator[ForecastRow]:
     for group in iterate_groups(all_series, forecaster.options):
-        for forecast in create_forecasts(group, forecaster.predict_values(group.history), forecaster.options):
+        predictions = forecaster.predict_values(group.history, group.covariates)
+        for forecast in create_forecasts(group, predictions, forecaster.options):
             yield from forecast.iterate_rows()
 
 

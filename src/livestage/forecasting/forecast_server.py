@@ -126,7 +126,9 @@ class ForecastServer(Collector):
         refresh = published.refresh
         columns = {"step": refresh.step, "issued_at": format_unix_time(refresh.issue_time)}
         rows = [
-            row._asdict() | columns | {"is_stale": now >= stale_time}
+            dict(zip(refresh.columns, row.get_cells(), strict=True))
+            | columns
+            | {"is_stale": now >= stale_time}
             for forecast, stale_time in map(published.items.__getitem__, names)
             for row in forecast.iterate_rows()
         ]

@@ -7,17 +7,16 @@ from typing import Any
 
 import msgspec
 
-from livestage.feed.schema import load_schema
+from livestage.feed.schema import Schema, load_schema
 from livestage.forecasting.options import (
     FORECASTER_MODEL,
     ForecasterOptions,
-    get_forecaster_options,
-    parse_options,
 )
+from livestage.forecasting.planning_options import load_forecaster_options, parse_forecaster_options
 from livestage.forecasting.series import Series
 from livestage.forecasting.sizing import choose_dimensions
 from livestage.forecasting.synthetic import generate_traffic
-from livestage.forecasting.windows import sample_batch, select_training_series
+from livestage.forecasting.windows import sample_batch, select_training_series, state_known_columns
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
@@ -34,9 +33,9 @@ def create_forecaster_job(
     microbatch_count: int = 2,
     **options: Any,
 ) -> JobConfig:
-    """Return a job with one block per stage. `options` are fields of `ForecasterOptions`."""
+    """Return a job with one block per stage. `options` are the keys of `[options]`."""
     options = {"block_count": stage_count, **options}
-    parse_options(options)
+    parse_forecaster_options(options)
     fields = {
         "name": name,
         "model": FORECASTER_MODEL,
@@ -125,7 +124,9 @@ def iterate_batches(
         return iterate_series_batches(job, generate_traffic(seed), seed)
     from livestage.forecasting.dataset import load_series
 
-    schema = load_schema(schema_path) if schema_path else None
+    schema = state_known_columns(
+        load_schema(schema_path) if schema_path else Schema(), load_forecaster_options(job)
+    )
     return iterate_series_batches(job, load_series(Path(data_path), schema), seed)
 
 
@@ -133,7 +134,7 @@ def iterate_series_batches(
     job: JobConfig, all_series: Sequence[Series], seed: int, train_fraction: float = 1.0
 ) -> Iterator[bytes]:
     """Return endless, deterministic batches from the first `train_fraction` of each series."""
-    options = get_forecaster_options(job)
+    options = load_forecaster_options(job)
     selected = select_training_series(all_series, options, train_fraction)
     return (
         encode_batch(sample_batch(selected.__getitem__, len(selected), options, seed, draw))

@@ -195,9 +195,12 @@ def get_role_key(key: SeriesKey) -> str:
 
 
 def get_stated_role(key: SeriesKey, schema: Schema) -> Role:
+    """Return `IGNORE` for a series that is not forecast."""
     role = schema.columns.get(key.column, Role.IGNORE)
-    if not schema.metrics or role not in VALUE_ROLES:
-        return role if role in VALUE_ROLES else Role.IGNORE
+    if role is Role.KNOWN or role not in VALUE_ROLES:
+        return Role.IGNORE
+    if not schema.metrics:
+        return role
     names = [metric, *metric.split("/")] if (metric := key.get_metric()) else map(normalize_name, key.cells)
     return next((schema.metrics[name] for name in names if name in schema.metrics), role)
 

@@ -1,7 +1,7 @@
 """A time series on a regular grid of slots, stored sparsely so that a long gap costs no memory."""
 
-from collections.abc import Callable
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -30,11 +30,14 @@ class TimeScale(NamedTuple):
 
     unit_s: float
     origin_time: float
-    convert_time: Callable[[float], float] | None = None
-    """Returns the exact Unix time if the unit varies, as a month does."""
+    convert_times: Callable[[FloatArray], FloatArray] | None = None
+    """Returns the exact Unix times if the unit varies, as a month does."""
 
     def get_unix_time(self, time: float) -> float:
-        return self.convert_time(time) if self.convert_time else self.origin_time + time * self.unit_s
+        return float(self.get_unix_times(np.array(time)))
+
+    def get_unix_times(self, times: FloatArray) -> FloatArray:
+        return self.convert_times(times) if self.convert_times else self.origin_time + times * self.unit_s
 
 
 class TimeAxis(NamedTuple):
@@ -56,6 +59,10 @@ class Series:
     interval_s: float | None
     """`None` if the source has only an index for time."""
     axis: TimeAxis = TimeAxis()  # noqa: RUF009
+    times: FloatArray | None = None
+    """Of the observed slots, in the unit of `axis`. Without them, slot 0 is at the Unix time 0."""
+    known: Mapping[str, tuple[FloatArray, FloatArray]] = field(default_factory=dict)
+    """The columns of the same id that are known in advance: their times as in `get_times`, and values."""
 
     @property
     def slot_count(self) -> int:
@@ -63,8 +70,20 @@ class Series:
 
     def get_values(self, slots: IndexArray) -> tuple[FloatArray, NDArray[np.bool_]]:
         """Return the values at `slots`, and which were observed. A gap repeats the value before it."""
-        indices = np.maximum(np.searchsorted(self.slots, slots, side="right") - 1, 0)
+        indices = self.find_observations(slots)
         return self.values[indices], self.slots[indices] == slots
+
+    def find_observations(self, slots: IndexArray) -> IndexArray:
+        """Return the index of the last observation up to each slot, or else of the first."""
+        return np.maximum(np.searchsorted(self.slots, slots, side="right") - 1, 0)
+
+    def get_times(self, slots: IndexArray) -> FloatArray:
+        """Return Unix times, or indices if the source has no dates."""
+        if self.times is None:
+            return slots.astype(np.float64) * (self.interval_s or 1)
+        indices = self.find_observations(slots)
+        times = self.times[indices] + (slots - self.slots[indices]) * self.axis.interval
+        return self.axis.scale.get_unix_times(times) if self.axis.scale else times
 
     def get_split_slot(self, fraction: float) -> int:
         # The addend compensates for binary rounding in products such as 0.7 * 90.
@@ -110,16 +129,17 @@ def build_series(name: str, grid: Grid, values: FloatArray, role: Role = Role.GA
     times, offsets, interval, scale = grid
     starts = np.flatnonzero(np.diff(offsets, prepend=-1))
     slots, last_time, trailing_slot_count = offsets[starts].astype(np.int64), times[starts[-1]], 0
+    slot_times = times[starts]
     if role in COUNTER_ROLES:
         increases = counters.compute_slot_increases(times, values, starts, interval, role is Role.COUNTER32)
         known = np.flatnonzero(~np.isnan(increases)) + 1
         if len(known):
             last_time, trailing_slot_count = times[starts[known[-1]]], int(slots[-1] - slots[known[-1]])
-        slots, values = slots[known] - slots[known[:1]], increases[known - 1]
+        slots, values, slot_times = slots[known] - slots[known[:1]], increases[known - 1], slot_times[known]
     elif len(starts) < len(values):
         values = np.add.reduceat(values, starts) / np.diff(starts, append=len(values))
     axis = TimeAxis(float(last_time), interval, scale, trailing_slot_count)
-    return Series(name, slots, values, interval * scale.unit_s if scale else None, axis)
+    return Series(name, slots, values, interval * scale.unit_s if scale else None, axis, slot_times)
 
 
 def _compute_offsets(

@@ -19,7 +19,7 @@ from livestage.forecasting.series import FloatArray, IndexArray
 from livestage.forecasting.series_store import Observations, create_points
 from livestage.protocol.errors import InvalidInputError
 
-MAX_SERIES_COUNT = 100_000
+MAX_SERIES_COUNT = 2_000_000
 MAX_MAGNITUDE = 1e100
 SEPARATOR = "\x1f"
 FILE_KIND = "file"
@@ -62,6 +62,9 @@ class SeriesIndex:
     def get_key(self, series_index: int) -> SeriesKey:
         *cells, column, kinds = self.encoded_keys[series_index].split(SEPARATOR)
         return SeriesKey(tuple(cells), column, tuple(kinds.split(",")))
+
+    def list_columns(self) -> set[str]:
+        return {key.rsplit(SEPARATOR, 2)[-2] for key in self.encoded_keys}
 
     def find_series(self, key: SeriesKey) -> int | None:
         return self._indices.get(key.encode())

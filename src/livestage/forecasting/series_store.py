@@ -40,7 +40,7 @@ class SeriesStore:
         """Of the retained observations, by series index. It may be longer than the number of series."""
         self.expired_count = 0
         """The added observations that were older than all retained ones of their full series."""
-        self._max_count = max_count or np.iinfo(np.int64).max
+        self.max_count = max_count or np.iinfo(np.int64).max
         self._starts: IndexArray = np.zeros(0, np.int64)
         self._capacities: IndexArray = np.zeros(0, np.int64)
         self._points: PointArray = np.zeros(1, np.complex128)
@@ -54,6 +54,12 @@ class SeriesStore:
             self.counts, self._starts, self._capacities = (
                 np.pad(array, padding) for array in (self.counts, self._starts, self._capacities)
             )
+
+    def limit_count(self, max_count: int) -> None:
+        """From now on, each series retains at most its latest `max_count` observations."""
+        if max_count < self.max_count:
+            self.max_count = max_count
+            self._evict_observations(np.flatnonzero(self.counts > max_count))
 
     def get_observations(self, series_index: int) -> tuple[FloatArray, FloatArray, LabelArray]:
         """Return copies of the sorted times, the values and the file labels."""
@@ -125,11 +131,16 @@ class SeriesStore:
             old, new = _expand_ranges(tail_starts, tail_counts), merged[~np.isin(merged, targets)]
             self._points[new], self._file_labels[new] = self._points[old], self._file_labels[old]
         self._points[targets], self._file_labels[targets] = items.points, items.file_labels
-        evicted_counts = np.maximum(counts - self._max_count, 0)
-        self.counts[series] = counts - evicted_counts
+        self.counts[series] = counts
+        evicted_counts = self._evict_observations(series)
+        return np.asarray(final_offsets >= np.repeat(evicted_counts, added_counts))
+
+    def _evict_observations(self, series: IndexArray) -> IndexArray:
+        evicted_counts = np.maximum(self.counts[series] - self.max_count, 0)
+        self.counts[series] -= evicted_counts
         self._starts[series] += evicted_counts
         self._capacities[series] -= evicted_counts
-        return np.asarray(final_offsets >= np.repeat(evicted_counts, added_counts))
+        return evicted_counts
 
     def _reserve_capacity(self, series: IndexArray, counts: IndexArray) -> None:
         """Move the segments that cannot hold `counts` to the end of the arrays, or all to new arrays."""

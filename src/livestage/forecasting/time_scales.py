@@ -38,16 +38,13 @@ class TimeTable:
         self.indices, self.times = distinct, times[firsts]
         if len(distinct) > 1:
             unit_s = float(np.median(np.diff(self.times) / np.diff(distinct)))
-            self.scale = TimeScale(unit_s, float(self.times[0] - distinct[0] * unit_s), self._convert_index)
+            self.scale = TimeScale(unit_s, float(self.times[0] - distinct[0] * unit_s), self.convert_indices)
 
     def convert_indices(self, indices: FloatArray) -> FloatArray:
         """Return Unix times. Beyond the table, they continue with its typical interval."""
         assert self.scale is not None
         excess = indices - np.clip(indices, self.indices[0], self.indices[-1])
         return np.asarray(np.interp(indices, self.indices, self.times) + excess * self.scale.unit_s)
-
-    def _convert_index(self, index: float) -> float:
-        return float(self.convert_indices(np.array(index)))
 
 
 def scale_unix_times(times: FloatArray) -> tuple[FloatArray, TimeScale]:
@@ -84,9 +81,8 @@ def _count_months(times: FloatArray) -> tuple[FloatArray, TimeScale] | None:
     steps = np.diff(np.unique(times))
     if steps.min() < SECONDS_PER_MONTH / 2 or not (steps % steps.min()).any():
         return None
-    return months, TimeScale(
-        SECONDS_PER_MONTH, float(times.max()), partial(_add_months, times.max(), _find_day_of_month(times))
-    )
+    add_months = partial(_add_months, times.max(), _find_day_of_month(times))
+    return months, TimeScale(SECONDS_PER_MONTH, float(times.max()), np.vectorize(add_months, [float]))
 
 
 def _find_day_of_month(times: FloatArray) -> int:

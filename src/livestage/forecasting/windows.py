@@ -5,13 +5,16 @@ its own history only, so the model sees no statistic of later data and serves se
 """
 
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 from numpy.typing import NDArray
 
+from livestage.feed.schema import Role, Schema
+from livestage.forecasting.covariates import Covariates, compute_covariates
 from livestage.forecasting.options import ForecasterOptions, Size
+from livestage.forecasting.planning_options import MEDIAN, NO_PLANNING, Planning, PlanningOptions
 from livestage.forecasting.series import FloatArray, Series
 from livestage.protocol.errors import InvalidInputError
 
@@ -25,15 +28,52 @@ MIN_SCALE = 1e-30
 
 
 class WindowOptions(Struct, frozen=True):
-    """Those of a `WindowModel`. `ForecasterOptions` has the same attributes."""
+    """Those of a `WindowModel`. `PlanningOptions` has the same attributes."""
 
     context_length: Size
     horizon: Size
     batch_rows: Size
     log_scale: bool
+    planning: Planning = NO_PLANNING
 
 
 AnyWindowOptions = WindowOptions | ForecasterOptions
+
+
+class Windows(NamedTuple):
+    """Each array has one row per window, of `context_length` + `horizon` slots."""
+
+    values: FloatArray
+    is_observed: NDArray[np.bool_]
+    is_known: NDArray[np.bool_]
+    """Whether all `known_columns` have a value."""
+    covariates: Covariates | None
+
+
+def get_planning(options: AnyWindowOptions) -> Planning:
+    return options.planning if isinstance(options, WindowOptions | PlanningOptions) else NO_PLANNING
+
+
+def state_known_columns(schema: Schema, options: AnyWindowOptions) -> Schema:
+    """Return `schema` with the role `known` for the model's `known_columns`."""
+    roles = dict.fromkeys(get_planning(options).known_names, Role.KNOWN)
+    return structs.replace(schema, columns=schema.columns | roles)
+
+
+def read_windows(origins: Sequence[tuple[Series, int]], options: AnyWindowOptions) -> Windows:
+    """Each origin is a series and the slot of the first target. A series without slots gives zeros."""
+    planning, offsets = get_planning(options), np.arange(-options.context_length, options.horizon)
+    shape, count = (len(origins), len(offsets)), planning.covariate_count
+    covariates = np.zeros((*shape, count), np.float32) if count else None
+    values, is_observed, is_known = np.zeros(shape), np.zeros(shape, np.bool_), np.ones(shape, np.bool_)
+    for row, (series, first_target) in enumerate(origins):
+        if len(series.slots):
+            values[row], is_observed[row] = series.get_values(slots := first_target + offsets)
+            if covariates is not None:
+                covariates[row], is_known[row] = compute_covariates(
+                    series, slots, options.context_length, planning
+                )
+    return Windows(values, is_observed, is_known, covariates)
 
 
 def compute_normalization(history: FloatArray) -> tuple[FloatArray, FloatArray]:
@@ -43,9 +83,17 @@ def compute_normalization(history: FloatArray) -> tuple[FloatArray, FloatArray]:
     return history[:, -1:], np.maximum(deviation, MIN_RELATIVE_SCALE * np.abs(mean) + MIN_SCALE)
 
 
-def build_history_batch(history: FloatArray, options: AnyWindowOptions) -> dict[str, NDArray[Any]]:
+def build_history_batch(
+    history: FloatArray, options: AnyWindowOptions, covariates: Covariates | None = None
+) -> dict[str, NDArray[Any]]:
     """Return the model's inputs for `history`, which has `context_length` values per row."""
     batch: dict[str, NDArray[Any]] = {"history": _normalize_values(history, history)}
+    if count := get_planning(options).covariate_count:
+        shape = (len(history), options.context_length + options.horizon, count)
+        if covariates is None or covariates.shape != shape:
+            actual = None if covariates is None else list(covariates.shape)
+            raise InvalidInputError(f"covariates has the shape {actual}, expected {list(shape)}")
+        batch["covariates"] = np.ascontiguousarray(covariates, np.float32)
     if isinstance(options, ForecasterOptions) and options.expert_count > 1:
         # Round-robin routing gives every expert the same share of every batch.
         batch["expert"] = np.arange(len(history), dtype=np.int64) % options.expert_count
@@ -53,33 +101,65 @@ def build_history_batch(history: FloatArray, options: AnyWindowOptions) -> dict[
 
 
 def restore_values(history: FloatArray, normalized: NDArray[Any]) -> FloatArray:
-    """Return the forecast on the scale of `history`. It is negative only if its row has a negative value."""
+    """Return the forecast on the scale of `history`. It is negative only if its row has a negative value.
+
+    Quantiles are sorted, so that those of no model cross.
+    """
     offset, scale = compute_normalization(history)
     lower_bound = np.where(history.min(axis=1, keepdims=True) < 0, -np.inf, 0.0)
+    if normalized.ndim == 3:
+        normalized = np.sort(normalized)
+        offset, scale, lower_bound = offset[..., None], scale[..., None], lower_bound[..., None]
     return np.asarray(np.maximum(offset + scale * normalized.astype(np.float64), lower_bound), np.float64)
 
 
-def check_forecast_shape(forecast: Any, array_type: type[Any], row_count: int, horizon: int) -> None:
+def split_forecast(forecast: FloatArray, planning: Planning) -> tuple[FloatArray, FloatArray]:
+    """Return the values, of shape [rows, horizon], and the quantiles, of shape [rows, horizon, quantiles]."""
+    if not (levels := planning.levels):
+        return forecast, np.zeros((*forecast.shape, 0))
+    return forecast[..., levels.index(MEDIAN)], forecast[..., list(map(levels.index, planning.quantiles))]
+
+
+def check_forecast_shape(
+    forecast: Any, array_type: type[Any], row_count: int, horizon: int, levels: Sequence[float] = ()
+) -> None:
     """Refuse another shape, which could broadcast against the targets."""
-    is_array = isinstance(forecast, array_type)
-    if not is_array or forecast.shape != (row_count, horizon):
+    is_array, shape = isinstance(forecast, array_type), [row_count, horizon, *[len(levels)] * bool(levels)]
+    if not is_array or list(forecast.shape) != shape:
         actual = f"shape {list(forecast.shape)}" if is_array else type(forecast).__name__
-        raise InvalidInputError(
-            f"get_forecast returned {actual}, expected a tensor of shape [rows, horizon] = "
-            f"{[row_count, horizon]}"
+        expected = (
+            f"[rows, horizon, levels] = {shape} for {list(levels)}"
+            if levels
+            else f"[rows, horizon] = {shape}"
         )
+        raise InvalidInputError(f"get_forecast returned {actual}, expected a tensor of shape {expected}")
 
 
 def build_window_batch(
-    windows: FloatArray, is_observed: NDArray[np.bool_], options: AnyWindowOptions
+    windows: FloatArray,
+    is_observed: NDArray[np.bool_],
+    options: AnyWindowOptions,
+    covariates: Covariates | None = None,
 ) -> dict[str, NDArray[Any]]:
     """Return the inputs and targets of `windows`, which has one window per row."""
     history, target = np.hsplit(windows, [options.context_length])
     return {
-        **build_history_batch(history, options),
+        **build_history_batch(history, options, covariates),
         "target": _normalize_values(target, history),
         "is_observed": is_observed[:, options.context_length :].copy(),
     }
+
+
+def create_example_covariates(options: AnyWindowOptions, row_count: int) -> Covariates:
+    shape = (row_count, options.context_length + options.horizon, get_planning(options).covariate_count)
+    return np.random.default_rng(0).uniform(-1, 1, shape).astype(np.float32)
+
+
+def create_example_windows(options: AnyWindowOptions) -> dict[str, NDArray[Any]]:
+    shape = (options.batch_rows, options.context_length + options.horizon)
+    windows = np.random.default_rng(0).integers(1, 1000, shape).astype(np.float64)
+    covariates = create_example_covariates(options, options.batch_rows)
+    return build_window_batch(windows, np.ones(shape, bool), options, covariates)
 
 
 def select_training_series(
@@ -111,23 +191,21 @@ def sample_batch(
     No target is in the first `skipped_fraction` of its series.
     """
     generator = np.random.default_rng([seed, draw])
-    offsets = np.arange(-options.context_length, options.horizon)
-    windows = np.empty((options.batch_rows, len(offsets)))
-    is_observed = np.empty(windows.shape, bool)
-    for row, series_index in enumerate(generator.integers(series_count, size=options.batch_rows)):
+    origins = []
+    for series_index in generator.integers(series_count, size=options.batch_rows):
         series = get_series(int(series_index))
         for _ in range(MAX_REDRAW_COUNT):
             if len(series.slots):
                 break
             series = get_series(int(generator.integers(series_count)))
         if not (count := len(series.slots)):
-            windows[row], is_observed[row] = 0, False
+            origins.append((series, 0))
             continue
         split_index = int(series.slots.searchsorted(series.get_split_slot(skipped_fraction)))
         first_index = max(min(options.context_length, count // 2), min(split_index, count - 1))
-        first_target = series.slots[generator.integers(first_index, count)]
-        windows[row], is_observed[row] = series.get_values(first_target + offsets)
-    return build_window_batch(windows, is_observed, options)
+        origins.append((series, series.slots[generator.integers(first_index, count)]))
+    values, is_observed, is_known, covariates = read_windows(origins, options)
+    return build_window_batch(values, is_observed & is_known, options, covariates)
 
 
 def _normalize_values(values: FloatArray, history: FloatArray) -> NDArray[np.float32]:

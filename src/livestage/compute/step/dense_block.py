@@ -18,8 +18,8 @@ from livestage.compute.step.linear import MIN_INT8_FEATURE_COUNT, DeferredLinear
 
 
 def is_built_in_forecaster(model: PipelineModel) -> bool:
-    """A subclass does not count, because it can add hooks, replace layers or start backward passes."""
-    return type(model).__module__ == "livestage.forecasting.model"
+    """A user's subclass does not count, because it can add hooks, replace layers or start backward passes."""
+    return type(model).__module__ in ("livestage.forecasting.model", "livestage.forecasting.planning_model")
 
 
 class FusedBlock:
