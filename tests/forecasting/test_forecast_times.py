@@ -12,7 +12,8 @@ from livestage.forecasting.forecast import iterate_forecasts
 from tests.feed.csv_files import compute_traffic, format_time, write_table
 
 ECHO_FORECASTER = SimpleNamespace(
-    options=SimpleNamespace(context_length=12, log_scale=False), predict_values=lambda history: history
+    options=SimpleNamespace(context_length=12, horizon=12, log_scale=False),
+    predict_values=lambda history, _: history,
 )
 ISO_PATTERN = "%Y-%m-%dT%H:%M:%SZ"
 

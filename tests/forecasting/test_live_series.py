@@ -28,8 +28,8 @@ from livestage.transport.identity import CertificateRole
 from tests.forecasting.serving import append_rows, find_free_port, send_request
 
 END_TIME = 1_700_000_000
-OPTIONS = SimpleNamespace(context_length=200, log_scale=False)
-ECHO_FORECASTER = SimpleNamespace(options=OPTIONS, predict_values=lambda history: history)
+OPTIONS = SimpleNamespace(context_length=200, horizon=200, log_scale=False)
+ECHO_FORECASTER = SimpleNamespace(options=OPTIONS, predict_values=lambda history, _: history)
 
 
 def follow_file(path, schema=None):
@@ -117,7 +117,8 @@ def test_server_marks_a_forecast_that_became_stale_after_its_refresh(monkeypatch
     with server.serve_requests():
         assert send_request(port, path)[0] == 503
         assert "livestage_forecast_series 0.0" in send_request(port, "/metrics")[1]
-        server.published = PublishedRefresh(Refresh(7, 60, [create_forecast("a,b c/load", 0)]), [150], 1.0)
+        refresh = Refresh(7, 60, [create_forecast("a,b c/load", 0)], ["series", "time", "value"])
+        server.published = PublishedRefresh(refresh, [150], 1.0)
         columns = {"step": 7, "issued_at": "1970-01-01T00:01:00Z"}
         for now, is_stale in [(100, False), (150, True)]:
             clock.time = lambda: now  # noqa: B023

@@ -123,3 +123,22 @@ def test_descending_rows_are_not_counted_again_after_the_state_is_lost(monkeypat
     stream = Stream().add_rows(rows := create_rows(range(500, 0, -1)))
     stream.restart(())
     assert len(stream.add_rows(rows).batches) == 16
+
+
+def test_further_series_share_the_retained_observations_and_a_restart_counts_no_row_again(monkeypatch):
+    monkeypatch.setattr(batchers, "MAX_RETAINED_OBSERVATIONS", 100)
+    monkeypatch.setattr(dataset, "MAX_FULL_SERIES_COUNT", 2)
+    monkeypatch.setattr(dataset, "MAX_INSERTED_COUNT", 1)
+    parts = [create_rows(range(150), cells) for cells in ("eb", "da", "c")]
+    stream = Stream().add_rows(parts[0])
+    assert list(map(len, list_stored_values(stream.batcher).values())) == [100, 100]
+    batch_count = len(stream.add_rows(*parts[1:]).batches)
+    expected = {
+        f"{cell}/load": create_rows(range(110, 150), cell).table["load"].to_pylist() for cell in "abcde"
+    }
+    assert list_stored_values(stream.batcher) == expected
+    assert stream.batcher.dataset.trainable_indices == [3, 1, 4, 2, 0]
+    for state in (list(stream.batcher.encode_state()), ()):
+        stream.restart(state)
+        assert len(stream.add_rows(*parts).batches) == batch_count
+        assert list_stored_values(stream.batcher) == expected

@@ -28,6 +28,7 @@ from livestage.testbed.cluster import LocalCluster
 from livestage.transport.environment import AsyncioEnvironment
 from tests.commands import build_command, run_command
 from tests.compute.pipeline import LocalPipeline
+from tests.forecasting.planning import write_events
 from tests.forecasting.serving import INTERVAL_S, append_rows, find_free_port, send_request
 from tests.operations.helpers import create_job
 
@@ -209,7 +210,8 @@ def test_served_forecasts_equal_their_exports_through_a_drain_and_a_crash(tmp_pa
     series_by_last_time = {first_time: series_by_last_time["first"], rows[-1]["time"]: load_series(data)}
 
     def list_expected_rows(step, last_time):
-        return list(iterate_forecasts(load_forecaster(tmp_path / str(step)), series_by_last_time[last_time]))
+        rows = iterate_forecasts(load_forecaster(tmp_path / str(step)), series_by_last_time[last_time])
+        return [row.get_cells() for row in rows]
 
     for step, rows in refreshes.items():
         expected = list_expected_rows(step, rows[-1]["time"])
@@ -221,7 +223,7 @@ def test_served_forecasts_equal_their_exports_through_a_drain_and_a_crash(tmp_pa
         expected = list_expected_rows(body["step"], rows[-1]["time"])
         assert status == 200 and [row["is_stale"] for row in rows] == [True] * 3 + [False] * 3
         assert [(row["series"], row["time"], row["value"]) for row in rows] == [
-            row for row in expected if row.series in ("cell0/load", "cell99/load")
+            row for row in expected if row[0] in ("cell0/load", "cell99/load")
         ]
 
 
@@ -255,6 +257,30 @@ def test_command_adds_the_step_to_the_forecasts_of_its_export(tmp_path, job, ser
     values = np.array([[float(row["value"]) for row in rows] for rows in results])
     assert len(np.unique(values, axis=0)) == len(precisions)
     np.testing.assert_allclose(values[-1], values[0], rtol=0.05)
+
+
+@pytest.mark.parametrize("model", [JOB.model, "tests.forecasting.planning:EventForecaster"])
+def test_fleet_has_the_quantiles_and_covariates_of_its_export(tmp_path, model):
+    data = write_events(tmp_path / "load.csv", 60, [[0, 1, 1, 0]] * 257, 257)
+    (holidays := tmp_path / "holidays.txt").write_text("2026-11-04\n")
+    options = JOB.options | {"quantiles": [0.1, 0.9], "known_columns": ["planned_event"]}
+    options |= {"calendar": ["time_of_day", "holiday"], "holidays_file": str(holidays)}
+    job = replace(
+        SHARDED_JOB, model=model, options=options if model == JOB.model else {}, holders_per_stage=2
+    )
+    save_config(job_path := tmp_path / "job.toml", job)
+    with LocalCluster(tmp_path / "cluster", job, 2 * job.target_holder_count) as cluster:
+        state = ["--state-directory", tmp_path / "state"]
+        run_command("feed", data, "--rows-per-batch", 3000, *state, "--wait", cluster=cluster)
+        cluster.client.export_snapshot(snapshot := tmp_path / "snapshot")
+        rows = read_rows(run_command("forecast", "--data", data, cluster=cluster).stdout)
+        validation = run_command("validate", data, "--train-fraction", 0.8, cluster=cluster).stdout
+    expected = read_rows(run_command("forecast", snapshot, "--data", data, "--job", job_path).stdout)
+    assert list(rows[0]) == ["series", "time", "value", "q0.1", "q0.9", "step", "issued_at"]
+    assert rows == [row | {"step": "3", "issued_at": rows[0]["issued_at"]} for row in expected]
+    assert (
+        len({row["series"] for row in rows}) == 257 and "pinball" in validation and "coverage" in validation
+    )
 
 
 def test_command_refuses_a_model_without_windows(tmp_path):
