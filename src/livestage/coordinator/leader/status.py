@@ -44,6 +44,7 @@ def collect_facts(
         for name in sorted(fleet.workers)
     )
     usable_count = sum(w.is_live and not w.is_draining and w.role is not Role.RELEASED for w in workers)
+    shard_count = leader.assignments.count_shards(state.head + 1)
     return ClusterFacts(
         **asdict(common),
         job_name=context.job.name,
@@ -76,8 +77,8 @@ def collect_facts(
         holders_per_stage=max(
             QUORUM_SIZE, min(context.job.target_holder_count, usable_count // context.job.stage_count)
         ),
-        data_parallel_size=context.job.data_parallel_size,
-        useful_compute_share=_compute_useful_share(stages, workers, context.job.data_parallel_size),
+        data_parallel_size=shard_count,
+        useful_compute_share=_compute_useful_share(stages, workers, shard_count),
         stages=stages,
         revision=context.manifest.revision or 0,
         spike_count=state.progress.spike_count,

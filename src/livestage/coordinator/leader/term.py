@@ -24,7 +24,7 @@ from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.health import Health
 from livestage.coordinator.leader.membership import Membership, MembershipChange
 from livestage.coordinator.leader.migrations import Migrations
-from livestage.coordinator.leader.progress import add_commit
+from livestage.coordinator.leader.progress import add_commit, add_layout
 from livestage.coordinator.leader.reachability import Reachability
 from livestage.coordinator.leader.reruns import Reruns
 from livestage.coordinator.leader.retraining import Retrainer
@@ -130,6 +130,7 @@ class Leader:
         self._write_time = context.get_time()
         self._startable_time = math.inf
         self._missed_deadlines: set[str] = set()
+        self._reviewed_change_count = self._unreviewed_tick_count = 0
 
     def start(self) -> None:
         self._replica.add_records(self.state.commits.values())
@@ -143,15 +144,20 @@ class Leader:
         self.phase = TermPhase.STOPPED
         self.writer.stop()
 
+    def handle_repeat(self, sender: str, heartbeat: Heartbeat) -> bool:
+        """Return true if `heartbeat` shows only that `sender` is live. Its report then counts as lost."""
+        has_last_view = self._views.sender.has_last_view(sender, heartbeat)
+        return has_last_view and self.fleet.handle_repeated_heartbeat(sender, heartbeat)
+
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
-        has_last_view = self._views.has_last_view(sender, heartbeat)
+        has_last_view = self._views.sender.has_last_view(sender, heartbeat)
         worker = self.fleet.handle_heartbeat(sender, heartbeat, has_last_view)
         if worker is None:
             if sender in self.fleet.registrations:
                 self._request_pass()
             return
         if not has_last_view or heartbeat.is_lease_requested:
-            self._views.repeat_view(sender)
+            self._views.sender.repeat_view(sender, heartbeat.has_missed_view and not has_last_view)
         member = worker.member
         self.migrations.record_progress(worker)
         is_promotable = member.role is Role.LEARNER and worker.version >= self.state.progress.retention_floor
@@ -188,15 +194,29 @@ class Leader:
         if self.fleet.update_liveness(self.clock.was_recently_idle(self.context.get_time())):
             self.membership.request_pass()
         self.sequencer.handle_tick()
+        self.migrations.handle_tick()
+        self._unreviewed_tick_count += 1
+        elapsed_s = self._unreviewed_tick_count * TIMEOUTS.tick_s
+        has_changed = self.fleet.change_count != self._reviewed_change_count
+        # A leader that is behind with its reads spaces its reviews, which are then partly out of date.
+        backlog_s = min(TIMEOUTS.retry_s, self.context.environment.get_backlog_s())
+        if elapsed_s >= max(backlog_s, 0.0 if has_changed else self.fleet.get_review_interval()):
+            self._reviewed_change_count, self._unreviewed_tick_count = self.fleet.change_count, 0
+            self._review_fleet(elapsed_s)
+        else:
+            self._publish_steps()
+        self.writer.request_write()
+
+    def _review_fleet(self, elapsed_s: float) -> None:
+        """Do the periodic work that reads every worker."""
         self._apply_vote_checks(
             self.committer.handle_tick(
                 self.clock.step_latency_s or 0.0, self._effectiveness.is_copy_awaited()
             )
         )
-        self.migrations.handle_tick()
         self.throttle.handle_tick(self.state.head)
         halt = self.health.handle_tick(self._get_batch(self.state.head + 1) is not None)
-        self._effectiveness.handle_tick(halt)
+        self._effectiveness.handle_tick(halt, elapsed_s)
         self._reruns.handle_tick()
         self.compute_upgrade.handle_tick()
         self.revisions.handle_tick()
@@ -205,7 +225,6 @@ class Leader:
         self._report_missed_deadlines()
         self._add_runnable_steps()
         self._views.publish_members(self.reachability.update_targets(self.migrations.list_idle_stages()))
-        self.writer.request_write()
 
     def list_slow_stages(self) -> tuple[int, ...]:
         """Return the stages in which every holder of a shard still runs model code of an overdue step."""
@@ -256,6 +275,7 @@ class Leader:
             for propose in (
                 self._add_new_plans,
                 self._add_rollback_change,
+                self._add_first_layout,
                 self.controls.add_command,
                 *proposers,
                 self._add_floor,
@@ -275,11 +295,20 @@ class Leader:
     def _add_new_plans(self, draft: Draft) -> bool:
         if not self._add_revision(draft):
             return False
+        progress = replace(self.state.progress, shard_layouts=())
         if self.revisions.can_change_results():
-            self._add_progress(
-                draft, replace(self.state.progress, spike_baselines=Progress().spike_baselines)
-            )
+            progress = replace(progress, spike_baselines=Progress().spike_baselines)
+        self._add_progress(draft, progress)
         self._add_generation(draft)
+        return True
+
+    def _add_first_layout(self, draft: Draft) -> bool:
+        if self.phase is not TermPhase.LEADING or not self.assignments.layouts.is_first_layout_missing:
+            return False
+        draft.counters[schema.MEMBERSHIP_VERSION_KEY] = self.state.membership_version + 1
+        self._add_progress(
+            draft, replace(self.state.progress, shard_layouts=(self.assignments.choose_layout(),))
+        )
         return True
 
     def _add_rollback_change(self, draft: Draft) -> bool:
@@ -305,7 +334,9 @@ class Leader:
 
     def _handle_new_plans(self) -> None:
         self.sequencer.update_reserved_step()
-        self.clock.limit_runnable_steps(get_last_runnable_step(self.state, self.context.job))
+        last_step = get_last_runnable_step(self.state, self.context.job)
+        is_layout_missing = self.assignments.layouts.is_first_layout_missing
+        self.clock.limit_runnable_steps(self.state.head if is_layout_missing else last_step)
         self.committer.discard_votes()
         self.assignments.discard_steps()
         self._views.publish_members()
@@ -318,6 +349,8 @@ class Leader:
         if (record := self.committer.propose_commit()) is not None:
             progress = replace(state.progress, retention_floor=self._compute_retention_floor())
             progress = add_commit(progress, record, self.context.job, state.settings.last_skipped_step)
+            if self.context.job.has_auto_layout:
+                progress = add_layout(progress, self.assignments.choose_layout(), self.context.job)
             draft.counters[schema.HEAD_KEY] = record.step
             draft.puts[get_step_key(schema.COMMIT_PREFIX, record.step)] = encode_value(record)
             self.sequencer.add_commit(draft, record)
@@ -337,7 +370,9 @@ class Leader:
             return False
         if change.changed or change.removed:
             draft.counters[schema.MEMBERSHIP_VERSION_KEY] = self.state.membership_version + 1
-            draft.puts[schema.MEMBERSHIP_KEY] = encode_value(change.members)
+            puts, base_members = schema.encode_members(self.state.base_members, change.members)
+            draft.puts |= puts
+            draft.on_applied.append(partial(setattr, self.state, "base_members", base_members))
         # An edit has added its reply, which must see the new membership.
         draft.on_applied.insert(0, partial(self._handle_membership_change, change))
         return True
@@ -415,7 +450,7 @@ class Leader:
         now = self.context.get_time()
         if self.phase is TermPhase.STARTING and self._can_start(now):
             self.phase = TermPhase.LEADING
-        if self.phase is not TermPhase.LEADING:
+        if self.phase is not TermPhase.LEADING or self.assignments.layouts.is_first_layout_missing:
             return
         last_step = self.compute_upgrade.limit_steps(get_last_runnable_step(self.state, self.context.job))
         while (
