@@ -277,7 +277,7 @@ def test_fleet_has_the_quantiles_and_covariates_of_its_export(tmp_path, model):
         validation = run_command("validate", data, "--train-fraction", 0.8, cluster=cluster).stdout
     expected = read_rows(run_command("forecast", snapshot, "--data", data, "--job", job_path).stdout)
     assert list(rows[0]) == ["series", "time", "value", "q0.1", "q0.9", "step", "issued_at"]
-    assert rows == [row | {"step": "3", "issued_at": rows[0]["issued_at"]} for row in expected]
+    assert rows == [row | {"step": "4", "issued_at": rows[0]["issued_at"]} for row in expected]
     assert (
         len({row["series"] for row in rows}) == 257 and "pinball" in validation and "coverage" in validation
     )
