@@ -48,6 +48,16 @@ def write_source(directory, layout, series_count, row_count, seed):
         pyarrow.csv.write_csv(table, directory / f"polls-{index:04d}.csv", options)
 
 
+def prepare_source(arguments):
+    source = arguments.directory / f"{arguments.layout}-{arguments.series}-{arguments.rows}-{arguments.seed}"
+    if not source.exists():
+        if os.fork() == 0:  # The command's process would inherit this one's peak memory.
+            write_source(source, arguments.layout, arguments.series, arguments.rows, arguments.seed)
+            os._exit(0)
+        os.wait()
+    return source
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="Keeps the sources between runs.")
@@ -57,12 +67,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--python", default=sys.executable, help="The interpreter of the version to time.")
     arguments = parser.parse_args()
-    source = arguments.directory / f"{arguments.layout}-{arguments.series}-{arguments.rows}-{arguments.seed}"
-    if not source.exists():
-        if os.fork() == 0:  # The command's process would inherit this one's peak memory.
-            write_source(source, arguments.layout, arguments.series, arguments.rows, arguments.seed)
-            os._exit(0)
-        os.wait()
+    source = prepare_source(arguments)
     snapshot, output = arguments.directory / "snapshot.safetensors", source.with_suffix(".out")
     safetensors.torch.save_file(TrafficForecaster().build_stage(0, 1).state_dict(), snapshot)
     command = [arguments.python, "-m", "livestage", "forecast", snapshot, "--data", source, "-o", output]
