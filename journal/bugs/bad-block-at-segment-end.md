@@ -13,8 +13,9 @@
 - **Tests:** `tests/storage/test_bad_blocks.py` and `tests/coordinator/test_bad_log_block.py`. It was not run on a block device.
 - **First version:** it also padded over stored bytes. The independent test of the fix made reads fail for 30 s on a single coordinator whose mirror
   had stopped growing, and the repair zeroed the only copy of five steps.
-- **Still open:** a repair that ends inside the bad block, before the file's end, fails. That is so if the source lacks a torn last entry, or
-  if one download has fewer entries than the block.
-  `test_bad_blocks.py` has an expected failure for each. The torn entry could be rebuilt from `pending/`, which was not attempted.
+- **A torn last entry** in the block, which the mirror lacks, is rebuilt from its record and `pending/`, and written together with the mirror's entries.
+  The writer alone cannot do that: to it, a torn entry and the only copy of an entry behind a transient error look the same.
+  `test_single_coordinator_repairs_an_unreadable_block_with_a_torn_entry` tests it.
+- **Still open:** a repair fails if one download from a peer, which ends with the entry that reaches 8 MB, ends inside the bad block.
 - **Later:** the mirror [now rewrites a block that two of the scrub's ranges share](mirror-keeps-unreadable-block.md).
-- **Expected to fail:** `test_unreadable_block_with_a_torn_entry_is_rewritten`, `test_unreadable_block_of_the_mirror_is_rewritten_in_two_ranges`, `test_unreadable_block_is_rewritten_after_a_start[1-*]`.
+- **Expected to fail:** `test_unreadable_block_is_rewritten_after_a_start[1-*]`.

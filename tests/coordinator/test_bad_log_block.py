@@ -1,7 +1,10 @@
 """A coordinator repairs an unreadable last block of its newest segment, and appends again."""
 
+import errno
+
 import pytest
 
+from livestage.storage.files import BLOCK_SIZE
 from livestage.storage.log import LogReader
 from livestage.storage.log_format import get_segment_path
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
@@ -33,3 +36,31 @@ def test_unreadable_last_block_is_repaired(coordinator_count: int, is_restarted:
             lambda: block.is_repaired and node.process.machine.node.log.last_step > head, RESUME_LIMIT_S
         )
         assert len(list(LogReader(node.disk).iterate_entries())) > head
+
+
+def test_single_coordinator_repairs_an_unreadable_block_with_a_torn_entry(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    settings = Settings(server_count=9, coordinator_count=1, steps_per_segment=256)
+    with create_simulation(1, settings) as simulation:
+        simulation.warm_up()
+        wait_for_setup(simulation, lambda: simulation.history.head > 11, "several blocks")
+        cluster, path = simulation.cluster, get_segment_path("log", 1)
+        node, write, torn_offsets = cluster.coordinators[0], cluster.coordinators[0].disk.write, []
+
+        def write_torn_entry(name: str, offset: int, parts: list[bytes]) -> None:
+            is_torn = name == path and (torn_offsets or 0 < offset % BLOCK_SIZE < BLOCK_SIZE - 8)
+            write(name, offset, [bytes(parts[0][:8])] if is_torn else parts)
+            if is_torn:
+                torn_offsets.append(offset)
+                raise OSError(errno.ENOSPC, "No space left on device")
+
+        with monkeypatch.context() as patch:
+            patch.setattr(node.disk, "write", write_torn_entry)
+            wait_for_setup(simulation, lambda: torn_offsets, "a torn entry")
+            cluster.kill_node(node)
+        block = BadBlock(node.disk, path, torn_offsets[0])
+        cluster.start_node(node)
+        simulation.require_progress("restart")
+        assert block.is_repaired
+        simulation.finish()

@@ -73,16 +73,6 @@ def test_repair_from_a_shorter_source_keeps_the_entries_that_a_transient_error_h
     assert (tmp_path / SEGMENT).read_bytes() == expected
 
 
-@PARTIAL_SOURCE_FAILS
-def test_unreadable_block_with_a_torn_entry_is_rewritten(tmp_path):
-    file_system, _, expected = create_log(tmp_path)
-    file_system.truncate(SEGMENT, len(expected) - 1)
-    block = BadBlock(file_system, SEGMENT, len(expected) - 2)
-    writer = LogWriter(file_system, MANIFEST)
-    writer.append_entries(ENTRIES[writer.last_step : -1])
-    assert block.is_repaired and writer.last_step == len(ENTRIES) - 1
-
-
 def test_unreadable_block_of_the_mirror_is_rewritten_in_two_ranges(tmp_path):
     file_system, writer, expected = create_log(tmp_path)
     (mirror := LogMirror(file_system)).store_entries(writer, ENTRIES)

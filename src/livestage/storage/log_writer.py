@@ -62,24 +62,28 @@ class LogWriter:
 
     def append_entries(self, entries: Sequence[LogEntry]) -> None:
         """Durably add the entries that follow `last_step`. Earlier ones are ignored."""
+        self.restore_entries([entry for entry in entries if entry.record.step > self.last_step])
+
+    def repair_entries(self, entries: Sequence[LogEntry]) -> None:
+        """Durably rewrite consecutive entries in place. Those past `last_step` are ignored."""
+        self.restore_entries([entry for entry in entries if entry.record.step <= self.last_step])
+
+    def restore_entries(self, entries: Sequence[LogEntry]) -> None:
+        """Repair and append in one write, which can replace an unreadable block that has both kinds."""
+        repaired = [entry for entry in entries if self.first_step <= entry.record.step <= self.last_step]
         entries = [entry for entry in entries if entry.record.step > self.last_step]
+        for entry in repaired:
+            log_format.check_batch(entry)
         previous_hash = self.last_hash
         for step, entry in enumerate(entries, self.last_step + 1):
             if entry.record.step != step or previous_hash not in (None, entry.record.previous_hash):
                 raise LogDamageError(entry.record.step, f"the new entry does not follow step {step - 1}")
             log_format.check_batch(entry)
             previous_hash = entry.record.compute_hash()
+        self._write_entries(repaired + entries)
         if entries:
-            self._write_entries(entries)
             self.last_step, self.last_hash = entries[-1].record.step, previous_hash
             self._adopt_valid_entries()
-
-    def repair_entries(self, entries: Sequence[LogEntry]) -> None:
-        """Durably rewrite consecutive entries in place. Those past `last_step` are ignored."""
-        entries = [entry for entry in entries if self.first_step <= entry.record.step <= self.last_step]
-        for entry in entries:
-            log_format.check_batch(entry)
-        self._write_entries(entries)
 
     def repair_header(self, step: int) -> bool:
         """Correct one flipped bit in the header of `step`, without a peer. Return whether there was one."""

@@ -98,10 +98,9 @@ class LogReplica:
             return
         entries = []
         for record in self._log.get_recent_records(self._log.last_step + 1, self._log.head):
-            payload = self._pending.get_payload(record.step, record.batch.batch_digest)
-            if payload is None:
+            if (entry := self._build_entry(record)) is None:
                 break
-            entries.append(LogEntry(record, payload))
+            entries.append(entry)
 
         def append_entries(writer: LogWriter) -> None:
             writer.append_entries(entries)
@@ -110,6 +109,10 @@ class LogReplica:
         if entries:
             self._is_writing = True
             self._log.run_operation(append_entries, self._finish_write)
+
+    def _build_entry(self, record: CommitRecord) -> LogEntry | None:
+        payload = self._pending.get_payload(record.step, record.batch.batch_digest)
+        return None if payload is None else LogEntry(record, payload)
 
     def _finish_write(self, error: LivestageError | None) -> None:
         self._is_writing, self.write_problem = False, None if error is None else str(error)
@@ -198,7 +201,11 @@ class LogReplica:
         if (step := self._log.last_step + 1) <= self._log.head:
             record = self._log.records.get(step)
             if record is None or self._pending.get_payload(step, record.batch.batch_digest) is None:
-                self._restore_from_mirror(step, self._skip_damaged_entry)
+                restore_step = partial(self._restore_from_mirror, step, self._skip_damaged_entry)
+                if step - 1 in self._log.damaged_steps:  # It was skipped, and can share a bad block.
+                    self._restore_from_mirror(step - 1, lambda _: restore_step())
+                else:
+                    restore_step()
                 return
             if self.write_problem is None:
                 return
@@ -207,12 +214,16 @@ class LogReplica:
             self._restore_from_mirror(step, self._repair_header)
 
     def _restore_from_mirror(self, first_step: int, on_absent: Callable[[int], None]) -> None:
+        """The mirror lacks a torn entry, and only one write of all entries in a bad block replaces it."""
         head = self._log.head
+        records = (record for step, record in self._log.records.items() if self._log.last_step < step <= head)
+        built_entries = {entry.record.step: entry for entry in filter(None, map(self._build_entry, records))}
 
         def restore_entries(writer: LogWriter) -> range:
             entries = self._mirror_keeper.mirror.read_lost_entries(writer, first_step, head)
-            writer.repair_entries(entries)
-            writer.append_entries(entries)
+            while entries and (entry := built_entries.get(entries[-1].record.step + 1)):
+                entries.append(entry)
+            writer.restore_entries(entries)
             return range(first_step, first_step + len(entries))
 
         def handle_result(steps: range | LivestageError) -> None:
