@@ -105,8 +105,8 @@ committed, a late holder drops its shards and only collects the sums.
 
 ## Routing around a fault
 
-The leader is the only failure detector. Members send it a heartbeat every 0.1 s, or every 0.2 s in a job with over 320 holders
-and every 0.3 s with over 640, which extends the first timeout below by as much. Between steps, an unchanged one is sent every 0.3 s.
+The leader is the only failure detector. Members send it a heartbeat every 0.1 s, or every 0.2 s in a job with over 120 holders
+and every 0.3 s with over 240, which extends the first timeout below by as much. Between steps, an unchanged one is sent every 0.3 s.
 
 | A holder that | Is |
 |---|---|
