@@ -67,14 +67,17 @@ async def test_slow_timers_do_not_starve_the_workers(fleet, monkeypatch):
 
 
 @run_with_fleet
-async def test_repeated_and_changed_heartbeats_and_a_close_arrive_in_order(fleet, monkeypatch):
+async def test_repeats_are_skipped_only_within_a_turn(fleet, monkeypatch):
     monkeypatch.setattr(read_scheduler, "PAUSE_S_PER_CONNECTION", 0.01)
     leader, worker = fleet.add_node("leader", "coordinator"), fleet.add_node("worker")
     leader.defer_worker_reads()
     await deliver_message(worker, leader)
-    heartbeats = [create_message(Heartbeat, term=term) for term in (1, 1, 2, 2, 1)]
-    for heartbeat in heartbeats:
-        worker.send("leader", heartbeat)
+    leader.received.clear()
+    for terms in ((1, 1, 2, 2), (2, 2, 1)):
+        count = len(leader.received)
+        for term in terms:
+            worker.send("leader", create_message(Heartbeat, term=term))
+        await wait_until(lambda count=count: len(leader.received) > count + 1)
     worker.close()
     await wait_until(lambda: count_connections(leader) == 0)
-    assert [message for _, message in leader.received if isinstance(message, Heartbeat)] == heartbeats
+    assert [message.term for _, message in leader.received if isinstance(message, Heartbeat)] == [1, 2, 2, 1]

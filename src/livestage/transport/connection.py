@@ -141,6 +141,7 @@ class Connection:
     def _read_turn(self, max_bytes: int) -> None:
         """On the event loop, a short read does not end the turn, since uvloop reports a reset only once."""
         owner, total_size = self._owner, 0
+        envelopes: set[bytes] | None = None if self._poller is self._loop else set()
         try:
             while total_size < max_bytes and not self.is_closed:
                 size, ciphertext = self.stream.receive_ciphertext(
@@ -151,10 +152,10 @@ class Connection:
                     break
                 total_size += size
                 for _ in self.stream.load_records(ciphertext):
-                    self._handle_record()
+                    self._handle_record(envelopes)
                     if self.is_closed:
                         break
-                if size < TLS_RECORD_BYTES and self._poller is not self._loop:
+                if size < TLS_RECORD_BYTES and envelopes is not None:
                     break
         except BlockingIOError:
             pass
@@ -163,7 +164,8 @@ class Connection:
         if owner.receive_limiter is not None:
             owner.receive_limiter.charge(total_size)
 
-    def _handle_record(self) -> None:
+    def _handle_record(self, envelopes: set[bytes] | None) -> None:
+        """Skip the repeats among a turn's `envelopes`, or each late round would make the next one later."""
         if not self._is_authenticated:
             self._continue_handshake()
             return
@@ -174,6 +176,10 @@ class Connection:
         size = self.stream.decrypt_into(buffer)
         self.receive_time = time.monotonic()
         for frame in parser.advance(size) if is_direct else parser.feed(buffer[:size]):
+            if envelopes is not None and not frame.payload:
+                if (envelope := bytes(frame.envelope)) in envelopes:
+                    continue
+                envelopes.add(envelope)
             if not self.is_closed:
                 self._owner.handle_frame(self, frame)
 

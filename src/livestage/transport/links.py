@@ -60,5 +60,5 @@ class ConnectionState:
     connection_id: int = 0
     is_stripe: bool = False
     stripe_set: stripes.StripeSet | None = None
-    last_heartbeat: tuple[Buffer, Message] | None = None
-    """With its envelope. Most heartbeats repeat the previous one, and are not decoded again."""
+    last_messages: dict[type[Message], tuple[Buffer, Message]] = field(default_factory=dict)
+    """With their envelopes. Most heartbeats and many votes repeat the last one, and are not decoded again."""

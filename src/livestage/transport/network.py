@@ -19,7 +19,7 @@ from functools import partial
 from typing import Any
 
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Heartbeat, Message
+from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Heartbeat, Message, Vote
 from livestage.protocol.nodes import TlsConfig
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transport import sockets, stripes
@@ -221,12 +221,13 @@ class Network:
         if state.permitted_types is None:
             self._accept_hello(connection, state, decode_hello(frame))
             return
-        if (last := state.last_heartbeat) is not None and last[0] == frame.envelope and not frame.payload:
-            self._deliver_message(state, last[1])
-            return
+        for envelope, message in state.last_messages.values():
+            if envelope == frame.envelope and not frame.payload:
+                self._deliver_message(state, message)
+                return
         message = decode_message(frame)
-        if type(message) is Heartbeat and len(frame.envelope) <= TLS_RECORD_BYTES:
-            state.last_heartbeat = (frame.envelope, message)
+        if type(message) in (Heartbeat, Vote) and len(frame.envelope) <= TLS_RECORD_BYTES:
+            state.last_messages[type(message)] = (frame.envelope, message)
         if type(message) is not Segment:
             self._deliver_message(state, message)
             return

@@ -40,6 +40,8 @@ from livestage.protocol.witness import Position
 RENEWAL_INTERVAL_S = 0.19
 MAX_POLLS_IN_FLIGHT = 4
 TAKEOVER_TIMEOUT_S = (0.8, 1.0)
+WORKERS_PER_TAKEOVER_TIMEOUT = 500
+"""A larger fleet has a longer timeout, since a pass over all its workers blocks the leader for longer."""
 STORE_TIMEOUT_S = 2.5
 """A leader that the store has not confirmed for this long stops claiming the term."""
 MAX_CANDIDATE_LOG_LAG = 256
@@ -191,7 +193,8 @@ class Election:
             check_invariant(not self._is_taking_over, "a leader is not a candidate")
 
     def _get_takeover_timeout(self) -> float:
-        return self._timeout_s * self.backoff.factor
+        min_factor = len(self._copy.get_state().members) / WORKERS_PER_TAKEOVER_TIMEOUT
+        return self._timeout_s * max(self.backoff.factor, min_factor)
 
     def _record_activity(self) -> None:
         now_time = self._context.get_time()
