@@ -219,9 +219,11 @@ def test_overlapped_steps_equal_those_of_new_executors(model):
     assert run.digests == expected
 
 
-def test_forecaster_reads_no_float32_values_of_int8_weights():
+@pytest.mark.parametrize("options", [{}, {"expert_count": 2}, {"freeze_feed_forward": True}], ids=str)
+def test_forecaster_reads_no_float32_values_of_int8_weights(options):
     """Its first step reads the same weights with and without the delay."""
     job = create_forecaster_job()
+    job = replace(job, options=job.options | options)
     batch = load_model(job).create_example_batch()
     delayed, undelayed = LocalPipeline(job), LocalPipeline(replace(job, update_delay=0))
     assert delayed.run_step(batch) == undelayed.run_step(batch)
