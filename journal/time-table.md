@@ -46,3 +46,8 @@ slower machines, and with less load.
 **The machines mostly waited,** so coordination comes first: overlapped steps. With 240 servers, the late backward passes are those of third sources, which no
 commit needs. With 200, no third source is left, and the tail of 0.65 s is a slow server's. The median executor computed for 1.2 s a step: 0.33 s
 of forward passes, 0.34 s of backward passes, 0.35 s of weight gradients and 0.18 s of sums and update. At its peak rate, its products need 0.45 s.
+
+## With overlapped steps and automatic shards
+
+The next questions: do the simulator's gains hold on real links and uneven machines, and what limits the job at two and four times the load?
+Four stages on 44 machines come first, since they find most faults at a fifth of the cost.
