@@ -17,7 +17,9 @@ A trial with a text model of 150,000 parameters chose the rule, as the mean of t
 | **The previous weights after a second optimizer step with the same gradient** | **1.574** |
 
 `docs/approximations.md` has the repetition with 22 million parameters and the product's executor. The learning rate there is the best one
-without the delay, and was not tuned again. Longer runs, wider models, and a delay that starts in mid-run were not measured.
+without the delay, and was not tuned again. Turned on by an update at step 150 of 400, the delay gave no spike on text: the training loss was
+at most 1.2 and 1.6% above that of the same batch without it, and the validation loss rose by 0.07 and 0.14% (two seeds). Longer runs and wider
+models were not measured.
 
 ## What the image stores
 
@@ -82,6 +84,14 @@ loss is in its parallel part: a slice gives four tasks, so each call waits for i
 | The same with four blocks in lockstep | Decoding 22.6 ms, encoding 62.6 to 59.8. About 3 ms of a step on four cores, so not adopted |
 | For models other than the forecaster, whose code may read the float32 values of an int8 weight: dequantize with three PyTorch operators on four Python threads | 45 to 49 ms on one thread, and 36 to 71 on four. Not adopted |
 | **The same in one native pass** | Medians of 15: 45 to **23 ms** on one thread, 69 to **15 ms** on four, and 44 to 39 ms while two other processes used those cores |
+
+Two more losses showed only on 40 separate machines:
+
+- **`apply` took 80 ms instead of 9, in 13 steps in a row,** although the early update had run. It looked like clipping, but several clipped
+  steps turn the early update off. With two open steps, a holder can release version n - 2 between the early update and `apply`. The pool then
+  handed out that memory, so the update was repeated. It now returns the unpublished buffer again. A test reproduces the repetition.
+- **Steps 1 and 2 took 17 and 20 s.** Version 0 has no sections, so its memory was too small to reuse, and step 2 waited for new pages too.
+  `initialize` now reserves images of the full size. Neither fix has been timed on those machines.
 
 What remains: at its least time, the single call moves 46 GB/s, so only fewer bytes would help, and 24 of the 29 are the float32 weights and moments.
 The early update is 6 to 20 ms above that, and Python adds 11 ms.

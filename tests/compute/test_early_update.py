@@ -124,3 +124,17 @@ def test_early_updates_cover_a_quarter_of_the_slices_and_then_fewer(element_coun
         executor.load_sum(index, payload)
         updating_counts += [index + 1] if element_counts else []
     assert (len(sums), updating_counts) == (8, [2, 4, 6, 7, 8])
+
+
+def test_early_update_keeps_its_memory_when_an_older_image_is_released(element_counts):
+    """A holder references version n - 2 until step n - 1 is committed."""
+    pipeline = create_pipeline()
+    size = sum(item.numel() for executor in pipeline.executors for item in executor.module.parameters())
+    settled_images = []
+    for _ in range(4):
+        element_counts.clear()
+        load_sums(pipeline, compute_sums(pipeline, begin_step(pipeline)))
+        settled_images[:] = [executor.capture() for executor in pipeline.executors]
+        for executor in pipeline.executors:
+            executor.apply(UNCLIPPED)
+        assert sum(element_counts) == size

@@ -13,6 +13,7 @@ from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError, InvariantError
 from livestage.protocol.job import COMPUTE_VERSION
 from livestage.protocol.records import Reduction
+from livestage.storage.memory import get_address
 from livestage.storage.snapshots import SnapshotReader
 from livestage.storage.state_layout import TensorKind, read_trailer
 from tests.compute import sharded
@@ -305,3 +306,12 @@ def test_check_and_executor_refuse_by_name(options, message):
 def test_validation_reads_current_weights(tmp_path):
     job = create_delayed_job("int8", bits=2, scheduler="milestones")
     assert_loss_equals_unsplit(job, [create_batch(0), create_batch(1)], tmp_path)
+
+
+def test_memory_of_version_0_serves_later_images():
+    pipeline = LocalPipeline(create_delayed_job("int8", width=2048))
+    addresses = [get_address(pipeline.executors[1].capture().data)]
+    for seed in range(2):
+        pipeline.run_step(create_batch(seed))
+        addresses.append(get_address(pipeline.executors[1].capture().data))
+    assert addresses[2] == addresses[0] != addresses[1]

@@ -20,7 +20,6 @@ def test_processes_equal_serial_execution_also_after_restart():
         executors = [ProcessExecutor(partial(ExecutorProcess, template, stage)) for stage in range(3)]
         for executor in executors:
             stack.callback(executor.close)
-            executor.prepare()
             executor.initialize()
         run = OverlappedRun(executors, seed=0)
         run.run_steps(specs[:5], batches[:5])

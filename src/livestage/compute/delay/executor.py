@@ -65,6 +65,12 @@ class DelayedExecutor(TorchStageExecutor):
         while not self._steps and len(self._idle_executors) < _PREPARED_SHARD_EXECUTOR_COUNT:
             self._idle_executors.append(self._run_other_build(self._build_shard_executor))
 
+    def initialize(self) -> bytes:
+        """Without `prepare`, version 0's memory is too small to reuse, and two steps wait for new pages."""
+        if self._expects_pins and not self._has_version:
+            self.prepare()
+        return super().initialize()
+
     def _build_shard_executor(self, config: JobConfig) -> ShardExecutor:
         executor = ShardExecutor(config, self._stage, expects_pins=False)
         executor.prepare()

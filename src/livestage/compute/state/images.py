@@ -147,13 +147,14 @@ class ImagePool:
         self._buffers: list[ImageBuffer] = []
 
     def acquire(self, layout: StateLayout, size: int) -> ImageBuffer:
-        """Return an unreferenced buffer. It counts as unreferenced until it is published."""
+        """Return an unreferenced buffer. Until it is published, later calls return the same one if it fits."""
         self._buffers = [item for item in self._buffers if item.capacity >= size or item.is_referenced]
         self.trim(MAX_POOLED_IMAGE_COUNT)
         buffer = next((b for b in self._buffers if b.capacity >= size and not b.is_referenced), None)
         if buffer is None:
             buffer = ImageBuffer.allocate(layout, size, self._is_shared)
             self._buffers.append(buffer)
+        self._buffers.sort(key=lambda item: item is not buffer)
         buffer.resize(layout, size)
         buffer.prepare_for_writing()
         return buffer
