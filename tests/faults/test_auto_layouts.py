@@ -31,7 +31,8 @@ def read_layouts(cluster):
     return [json.loads(line)["shard_sizes"] for line in lines]
 
 
-def test_layouts_follow_the_fleet_and_the_log_replays(tmp_path):
+@pytest.mark.parametrize("update_delay", [0, 1])
+def test_layouts_follow_the_fleet_and_the_log_replays(tmp_path, update_delay):
     job = JobConfig(
         name="layouts",
         model=f"{model.__name__}:ShardedGatedModel",
@@ -41,6 +42,7 @@ def test_layouts_follow_the_fleet_and_the_log_replays(tmp_path):
         computations_per_shard=1,
         holders_per_stage=4,
         gradient_bits=2,
+        update_delay=update_delay,
         options={"gate_directory": str(tmp_path), "width": 64, "hidden_width": 128},
     )
     save_config(job_path := tmp_path / "job.toml", job)
