@@ -7,20 +7,20 @@ from msgspec.structs import replace
 
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.config_files import save_config
-from livestage.protocol.job import JobConfig
 from livestage.protocol.status import JobState
 from livestage.testbed.checking.checker import RECOVERY_LIMIT_S
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
-from tests.faults import model
+from tests.compute import models
+from tests.compute.delayed import create_delayed_job
 
 pytestmark = pytest.mark.cluster
 
 
-def commit_batches(cluster, row_counts=(48, 48, 9, 48)):
+def commit_batches(cluster, row_counts=(16, 3, 6, 16)):
     for row_count in row_counts:
         sequence = cluster.client.get_last_sequence("test") + 1
-        batch = encode_batch(model.create_batch(sequence, row_count))
+        batch = encode_batch(models.create_batch(sequence, row_count))
         step = cluster.client.submit_batch(batch, "test", sequence)
     cluster.client.wait_for_commit(step, RECOVERY_LIMIT_S)
     return step
@@ -33,17 +33,14 @@ def read_layouts(cluster):
 
 @pytest.mark.parametrize("update_delay", [0, 1])
 def test_layouts_follow_the_fleet_and_the_log_replays(tmp_path, update_delay):
-    job = JobConfig(
-        name="layouts",
-        model=f"{model.__name__}:ShardedGatedModel",
+    job = replace(
+        create_delayed_job("int8", 2, kind="dropout"),
         stage_count=2,
         microbatch_count=8,
         data_parallel_size="auto",
         computations_per_shard=1,
         holders_per_stage=4,
-        gradient_bits=2,
         update_delay=update_delay,
-        options={"gate_directory": str(tmp_path), "width": 64, "hidden_width": 128},
     )
     save_config(job_path := tmp_path / "job.toml", job)
     assert read_json("check", job_path)["microbatch_count"] == 8
