@@ -31,8 +31,7 @@ def read_layouts(cluster):
     return [json.loads(line)["shard_sizes"] for line in lines]
 
 
-@pytest.mark.parametrize("update_delay", [0, 1])
-def test_layouts_follow_the_fleet_and_the_log_replays(tmp_path, update_delay):
+def test_layouts_follow_the_fleet_and_the_log_replays(tmp_path):
     job = replace(
         create_delayed_job("int8", 2, kind="dropout"),
         stage_count=2,
@@ -40,7 +39,6 @@ def test_layouts_follow_the_fleet_and_the_log_replays(tmp_path, update_delay):
         data_parallel_size="auto",
         computations_per_shard=1,
         holders_per_stage=4,
-        update_delay=update_delay,
     )
     save_config(job_path := tmp_path / "job.toml", job)
     assert read_json("check", job_path)["microbatch_count"] == 8

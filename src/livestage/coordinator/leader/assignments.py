@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer
-from livestage.coordinator.leader.controls import get_step_layout
+from livestage.coordinator.leader.controls import count_step_shards
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
 from livestage.coordinator.leader.health import Health, has_reported_fault
 from livestage.coordinator.leader.layouts import Layouts
@@ -225,7 +225,7 @@ class Assignments:
             self._candidates[index] = candidates
 
     def count_shards(self, step: int) -> int:
-        return len(get_step_layout(self._state, step)) or self._context.job.max_shard_count
+        return count_step_shards(self._state, self._context.job, step)
 
     def _plan_assignment(self, index: int, step: int) -> StageAssignment:
         job, candidates, shard_count = self._context.job, self._candidates[index], self.count_shards(step)

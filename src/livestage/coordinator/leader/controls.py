@@ -64,6 +64,10 @@ def get_step_layout(state: StoredState, step: int) -> tuple[int, ...]:
     return get_pending_value(state.progress.shard_layouts or ((),), step - state.head - 1)
 
 
+def count_step_shards(state: StoredState, job: JobConfig, step: int) -> int:
+    return len(get_step_layout(state, step)) or job.max_shard_count
+
+
 def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> StepSpec:
     is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in get_step_controls(state, step))
     is_skipped |= step <= state.settings.last_skipped_step

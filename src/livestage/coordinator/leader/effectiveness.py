@@ -9,6 +9,7 @@ more, which shows whether another stage needs one too. See journal/reconciler.md
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer, StepVotes, VotePhase
+from livestage.coordinator.leader.controls import count_step_shards
 from livestage.coordinator.leader.fleet import Fleet, WorkerState, count_hosts
 from livestage.coordinator.leader.health import Health, get_current_failure, has_reported_fault
 from livestage.coordinator.leader.late_holders import LateHolders
@@ -246,4 +247,6 @@ class Effectiveness:
 
     def _has_serial_shards(self, stage: int) -> bool:
         holder_count = len(self._fleet.stages[stage].get_live_holders())
-        return QUORUM_SIZE <= holder_count < self._context.job.leading_holder_count
+        job = self._context.job
+        shard_count = count_step_shards(self._state, job, self._state.head + 1)
+        return QUORUM_SIZE <= holder_count < job.computations_per_shard * shard_count
