@@ -219,8 +219,7 @@ class Assignments:
             w.member.name for w in _prefer_holders(timely, [w for w in timely if w in staying])
         }
         candidates = _Candidates(indexes, trailing, departing, self._fleet.stages[index].get_hosts())
-        old = self._candidates.get(index)
-        if old is None or candidates != old or self.layouts.has_speed_changed(old.ranking, timely):
+        if candidates != self._candidates.get(index):
             candidates.ranking = self.layouts.rank_holders(index, timely) if is_auto else {}
             self._candidates[index] = candidates
 

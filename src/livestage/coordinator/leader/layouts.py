@@ -5,7 +5,7 @@ the step `pipeline_depth` later. No step is listed before the first of a job or 
 """
 
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 from msgspec.structs import astuple
 
@@ -17,9 +17,7 @@ from livestage.coordinator.placement.slots import rank_slots
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.schedule import count_layout_microbatches
 from livestage.protocol.speeds import HolderSpeed
-from livestage.protocol.timeouts import TIMEOUTS
 
-MAX_SLOWDOWN = 1.15
 _UNMEASURED_SPEED = HolderSpeed(1e-3, 0.0, 0.0, 0.0)
 
 
@@ -44,23 +42,12 @@ class Layouts:
 
     def rank_holders(self, stage: int, holders: Sequence[WorkerState]) -> dict[str, HolderSpeed]:
         """Return the speeds of `holders`, the fastest first."""
-        speeds, usual_size = _get_speeds(holders), self._get_usual_size()
+        speeds, manifest = _get_speeds(holders), self._context.manifest
+        usual_size = count_layout_microbatches(manifest) / manifest.config.max_shard_count
         times_s = {name: speed.estimate_step_s(usual_size) for name, speed in speeds.items()}
         names = [name for name in dict.fromkeys([*self._rankings.get(stage, ()), *speeds]) if name in speeds]
         self._rankings[stage] = rank_slots(names, times_s, range(len(names) - 1, 0, -1))
         return {name: speeds[name] for name in self._rankings[stage]}
-
-    def has_speed_changed(self, ranking: Mapping[str, HolderSpeed], holders: Sequence[WorkerState]) -> bool:
-        """Return whether to rank `holders` again before the next commit, which costs new views."""
-        size = self._get_usual_size()
-        return any(
-            new.estimate_step_s(size) > MAX_SLOWDOWN * old.estimate_step_s(size) + TIMEOUTS.tick_s
-            for worker in holders
-            if (old := ranking.get(worker.member.name)) and (new := get_speed(worker)) and new is not old
-        )
-
-    def _get_usual_size(self) -> float:
-        return count_layout_microbatches(self._context.manifest) / self._context.job.max_shard_count
 
     def choose_layout(self, stages: Sequence[Sequence[HolderSpeed]]) -> shard_sizes.Layout:
         manifest, layouts = self._context.manifest, self._state.progress.shard_layouts
