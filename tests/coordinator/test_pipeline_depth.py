@@ -5,10 +5,15 @@ from types import SimpleNamespace
 
 import pytest
 
+from livestage.coordinator.leader.controls import get_learning_rate_scale
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
-from livestage.protocol.records import ControlKind
+from livestage.coordinator.schema import Settings as StoredSettings
+from livestage.coordinator.schema import StoredState
+from livestage.protocol.messages import Vote
+from livestage.protocol.records import ControlKind, ControlRecord
 from tests.simulation.layouts import record_listed_specs
+from tests.simulation.network import LinkFault
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 from tests.simulation.test_update_overlaps import update_job
@@ -66,3 +71,33 @@ def test_throttle_adds_only_its_delay_to_the_period(delay_s: float) -> None:
 def test_latency_is_measured_apart_from_the_period() -> None:
     clock = run_pipeline(0.0, feed_period_s=2.5)
     assert (clock.step_period_s, clock.step_time_s, clock.step_latency_s) == (2.5, 2.5, LATENCY_S)
+
+
+def test_scale_follows_an_older_one_after_an_update_has_lowered_the_depth() -> None:
+    with create_simulation(settings=replace(BACKLOG, update_delay=1)) as simulation:
+        simulation.warm_up()
+        network, history = simulation.cluster.network, simulation.history
+        held_votes = network.add_fault(
+            LinkFault(matches=lambda item: isinstance(item, Vote), is_holding=True)
+        )
+        simulation.scheduler.run_for(0.2)
+        head = history.head
+        simulation.apply_control(ControlKind.SCALE_LEARNING_RATE, 0.5)
+        simulation.scheduler.run_for(0.2)
+        update_job(simulation, update_delay=0)
+        simulation.apply_control(ControlKind.SCALE_LEARNING_RATE, 0.25)
+        simulation.scheduler.run_for(0.2)
+        network.remove_fault(held_votes)
+        simulation.wait_until(lambda: history.head > head + 4, 10, "P4", "five commits")
+        scales = [history.commits[step].spec.learning_rate_scale for step in range(head + 2, head + 6)]
+        assert scales == [1.0, 1.0, 0.25, 0.25]
+        assert [control.value for control in history.commits[head + 4].controls] == [0.5, 0.25]
+
+
+def test_scale_during_a_halt_leaves_a_pending_one_its_step() -> None:
+    state = StoredState.decode({})
+    scales = ((3, 0.5), (1, 0.25))
+    state.settings = StoredSettings(
+        tuple(ControlRecord(ControlKind.SCALE_LEARNING_RATE, *item) for item in scales)
+    )
+    assert [get_learning_rate_scale(state, step) for step in (1, 2, 3)] == [0.25, 0.25, 0.5]

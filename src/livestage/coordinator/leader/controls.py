@@ -45,7 +45,7 @@ _CONTROL_MESSAGES = {
 def get_learning_rate_scale(state: StoredState, step: int) -> float:
     """Return the scale of `step`, which is after the head."""
     scale = state.commits[state.head].spec.learning_rate_scale if state.head else 1.0
-    for control in state.settings.controls:
+    for control in sorted(state.settings.controls, key=lambda control: control.step):
         if (
             control.kind is ControlKind.SCALE_LEARNING_RATE
             and control.step <= step
@@ -226,7 +226,10 @@ class Controls:
         state, job, pause_step = self._state, self._context.job, self._state.settings.pause_step
         # A pending rollback can be cancelled, so it does not postpone the control.
         last_skipped_step = 0 if state.get_pending_rollback() else state.settings.last_skipped_step
-        control = ControlRecord(kind, _get_last_runnable_step(state, job, last_skipped_step) + 1, scale)
+        step = _get_last_runnable_step(state, job, last_skipped_step) + 1
+        # An update can have lowered `pipeline_depth` since an older command, which must not follow this one.
+        older_steps = (item.step for item in state.settings.controls if item.kind is kind)
+        control = ControlRecord(kind, max([step, *older_steps]), scale)
         if kind is not ControlKind.SCALE_LEARNING_RATE:
             is_pause = kind is ControlKind.PAUSE
             if is_pause == (pause_step is not None):
@@ -272,11 +275,6 @@ class Controls:
             ControlKind.SKIP_STEP,
         ):
             raise BackpressureError(f"{MAX_PENDING_CONTROLS} commands wait for their steps to commit")
-        added = [control]
-        if control.kind is ControlKind.SCALE_LEARNING_RATE:
-            # An older scale for a later step would apply again once `control` is committed and dropped.
-            steps = {item.step for item in controls if item.kind is control.kind and item.step > control.step}
-            added += [replace(control, step=step) for step in sorted(steps)]
-        add_settings(draft, self._state, controls=(*controls, *added), pause_step=pause_step)
+        add_settings(draft, self._state, controls=(*controls, control), pause_step=pause_step)
         message = _CONTROL_MESSAGES[control.kind].format(step=control.step, value=control.value)
         draft.on_applied.append(lambda: self._context.report_incident("control", message))
