@@ -368,6 +368,8 @@ class Stepper:
         ]
         for run, shards in runs:
             self._queue_calls(run, shards.take_forward_call, _MAX_QUEUED_CALLS)
+            if len(shards.work.shards) > 1:
+                break  # It stands in for other holders, so the commit waits for this step's calls.
         for run, shards in runs:
             limit = _MAX_QUEUED_CALLS if self.early_run is None else _MAX_QUEUED_OVERLAPPING_CALLS
             self._queue_calls(run, partial(shards.take_call, has_parent=run is not self.early_run), limit)
