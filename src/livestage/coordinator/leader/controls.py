@@ -59,11 +59,17 @@ def get_step_controls(state: StoredState, step: int) -> tuple[ControlRecord, ...
     return tuple(control for control in state.settings.controls if control.step == step)
 
 
+def get_step_layout(state: StoredState, step: int) -> tuple[int, ...]:
+    """Return the stored shard sizes of `step`, which is after the head. Only "auto" has any."""
+    return get_pending_value(state.progress.shard_layouts or ((),), step - state.head - 1)
+
+
 def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> StepSpec:
     is_skipped = any(control.kind is ControlKind.SKIP_STEP for control in get_step_controls(state, step))
     is_skipped |= step <= state.settings.last_skipped_step
     rollback = state.get_pending_rollback()
-    spec = plan_step(manifest, state.get_batch_record(step), get_learning_rate_scale(state, step), is_skipped)
+    scale, layout = get_learning_rate_scale(state, step), get_step_layout(state, step)
+    spec = plan_step(manifest, state.get_batch_record(step), scale, is_skipped, layout)
     baseline = get_pending_value(state.progress.spike_baselines, step - state.head - 1)
     plan = replace(
         spec.full_plan,
