@@ -32,4 +32,6 @@ def measure_survivor_stall(simulation: Simulation, slowdown: float, lag: int) ->
     start_s = scheduler.now
     scheduler.run_for(1.0)
     head = history.head
-    return scheduler.now - start_s if scheduler.run_until(lambda: history.head > head, _TIMEOUT_S) else math.inf
+    return (
+        scheduler.now - start_s if scheduler.run_until(lambda: history.head > head, _TIMEOUT_S) else math.inf
+    )

@@ -135,11 +135,17 @@ def estimate_peak_disk_bytes(workload: Workload) -> list[int]:
 
 
 def estimate_fleet(workload: Workload, link: Link, step_period_s: float) -> FleetEstimate:
-    from livestage.worker.checkpoint_schedule import MAX_REPLAY_STEPS, RECORD_BYTES_FACTOR, compute_interval_s
+    from livestage.worker.checkpoint_schedule import (
+        MAX_REPLAY_STEPS,
+        RECORD_BYTES_FACTOR,
+        compute_interval_s,
+        estimate_first_step_s,
+    )
     from livestage.worker.record_store import MIN_RETAINED_BYTES
 
     step_s, is_sharded = estimate_step_s(workload, link), workload.config.is_sharded
     period_s = max(step_s, step_period_s)
+    config, latency_s = workload.config, (1 + workload.config.update_delay) * step_s
     migrations_s, disk_bytes = [], []
     for stage, record_bytes in zip(workload.stages, _list_record_bytes(workload), strict=True):
         # The replay of a sharded step is only the update.
@@ -149,8 +155,9 @@ def estimate_fleet(workload: Workload, link: Link, step_period_s: float) -> Flee
         if max(link_share, utilization) < 0.999:
             copy_s = link.estimate_transfer_s(stage.state_bytes)
             migrations_s.append(copy_s / (1 - link_share) / (1 - utilization))
+        first_step_s = estimate_first_step_s(config, config.max_shard_count, latency_s, stage.compute_s)
         checkpoint_steps = min(
-            compute_interval_s(workload.config, replay_s, step_s) / replay_s,
+            compute_interval_s(config, replay_s, first_step_s) / replay_s,
             max(MIN_RETAINED_BYTES, RECORD_BYTES_FACTOR * stage.state_bytes) / record_bytes,
             MAX_REPLAY_STEPS,
         )

@@ -15,15 +15,20 @@ RECORD_BYTES_FACTOR = 2
 _OVERDUE_FACTOR = 1.4
 
 
-def compute_interval_s(
-    job: JobConfig, step_replay_s: float, step_time_s: float, restart_time_s: float = DEFAULT_RESTART_TIME_S
-) -> float:
-    """Return the replay time between checkpoints.
+def estimate_first_step_s(job: JobConfig, shard_count: int, latency_s: float, shard_s: float) -> float:
+    """Return the time of the first step after a restart, in which one holder may compute all shards.
 
-    A restart also replays the steps after the floor and runs a new one, perhaps with all its shards.
+    With an update delay they share a round trip, so each further one adds only its compute time, `shard_s`.
     """
+    return latency_s + (shard_count - 1) * (shard_s if job.update_delay else latency_s)
+
+
+def compute_interval_s(
+    job: JobConfig, step_replay_s: float, first_step_s: float, restart_time_s: float = DEFAULT_RESTART_TIME_S
+) -> float:
+    """Return the replay time between checkpoints. A restart also replays the steps after the floor."""
     floor_s = min(job.max_lag_steps * step_replay_s, TIMEOUTS.demotion_s + step_replay_s)
-    reserved_s = START_UP_S + floor_s + job.max_shard_count * step_time_s
+    reserved_s = START_UP_S + floor_s + first_step_s
     return max(TIMEOUTS.demotion_s, restart_time_s - reserved_s)
 
 
@@ -68,7 +73,8 @@ class CheckpointSchedule:
         is_time_bounded = view.is_holder or (
             view.head - version <= job.max_lag_steps and len(view.get_other_holders()) >= QUORUM_SIZE
         )
-        interval_s = compute_interval_s(job, compute_s / step_count, view.step_time_s, restart_time_s)
+        first_step_s = self._estimate_first_step_s(job, view)
+        interval_s = compute_interval_s(job, compute_s / step_count, first_step_s, restart_time_s)
         elapsed = max(
             is_time_bounded * compute_s / interval_s,
             (counters.record_bytes - self._start_record_bytes) / max(1, byte_limit),
@@ -76,3 +82,13 @@ class CheckpointSchedule:
         )
         is_postponed = has_pins or not view.is_holder
         return elapsed + is_last_shared >= (_OVERDUE_FACTOR if is_postponed else self._interval_scale)
+
+    def _estimate_first_step_s(self, job: JobConfig, view: View) -> float:
+        """A holder that has computed no shard assumes that one takes a whole period."""
+        specs = [*([view.head_commit.spec] if view.head_commit else ()), *view.pending]
+        spec = next((spec for spec in reversed(specs) if not spec.is_skipped), None)
+        shard_count = job.max_shard_count if spec is None else spec.shard_count
+        shard_s = min(view.step_time_s, view.step_period_s)
+        if spec is not None and (speed := self._context.speed_meter.estimate_speed()) is not None:
+            shard_s = spec.microbatch_count / shard_count * speed.microbatch_s + speed.piece_s
+        return estimate_first_step_s(job, shard_count, view.step_time_s, shard_s)

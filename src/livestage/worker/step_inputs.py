@@ -234,7 +234,8 @@ class StepInputs:
         progress = (step, payload_count + len(run.outputs.parts if run else ()), self._reader.received_bytes)
         if progress != self._progress:
             self._progress, self._progress_time = progress, now
-        has_usual_source = uses_streams or bool(view.get_other_holders())
+        # The sums of a committed sharded step come from the stage's own holders.
+        has_usual_source = (uses_streams and not is_sharded) or bool(view.get_other_holders())
         is_survivor = view.is_urgent or self.record_fetcher.is_refused_by_all(step, view.get_other_holders())
         if (
             now - self._progress_time >= TIMEOUTS.silence_s

@@ -1,0 +1,26 @@
+"""P4 at the reference job's size and load, when a crash leaves a stage one slow holder that lags."""
+
+import pytest
+
+from livestage.worker.state_copy import StateCopy
+from tests.simulation.mutation import Substitution, mutate
+from tests.simulation.reference_fleet import ReferenceFleet, create_reference_simulation
+from tests.simulation.simulation import RESUME_LIMIT_S
+from tests.simulation.survivor import measure_survivor_stall
+
+FLEET = ReferenceFleet(stage_count=2, token_count=8192, microbatch_count=32)
+
+
+def measure_stall(slowdown: float, lag: int) -> float:
+    with create_reference_simulation(0, FLEET, update_delay=1) as simulation:
+        return measure_survivor_stall(simulation, slowdown, lag)
+
+
+@pytest.mark.parametrize(("slowdown", "lag"), [(2.0, 1), (1.5, 2)])
+def test_commits_resume_in_time(slowdown: float, lag: int) -> None:
+    assert measure_stall(slowdown, lag) < RESUME_LIMIT_S
+
+
+def test_commits_resume_too_late_if_the_copy_waits_for_the_head() -> None:
+    with mutate(Substitution(StateCopy._request_pins, "if view.is_urgent else", "if False else")):
+        assert measure_stall(1.5, 2) > RESUME_LIMIT_S
