@@ -11,7 +11,7 @@ _TIMEOUT_S = 120.0
 
 
 def measure_survivor_stall(simulation: Simulation, slowdown: float, lag: int) -> float:
-    """Return the seconds from the crash to the commit after the next, which can be on its way, or infinity."""
+    """Return the seconds from the crash to the first commit that was not on its way, or infinity."""
     cluster, history, scheduler = simulation.cluster, simulation.history, simulation.scheduler
     simulation.warm_up()
     *others, survivor = cluster.get_holders(STAGE)

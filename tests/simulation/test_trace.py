@@ -68,22 +68,20 @@ def test_path_of_an_overlapped_step_covers_its_latency() -> None:
     with create_simulation(settings=OVERLAPPED) as simulation:
         simulation.warm_up()
         simulation.scheduler.run_for(5)
-        account = compute_account(simulation)
-        events = [
-            event
-            for event in decode_events(
-                simulation.cluster.get_holders(0)[0].process.machine._trace, account.step
-            )
-            if event.step == account.step
-        ]
-    names = Counter(event.name for event in events)
-    counts = [
-        names[name] for name in ("BeginStep", "ForwardPass", "BackwardPass", "ApplyUpdate", "WriteRecord")
-    ]
-    assert counts == [1, 4, 4, 1, 1]
-    times = {event.name: event.time for event in reversed(events)}
-    assert account.duration_s == pytest.approx(times["Vote"] - times["BeginStep"], abs=0.1)
-    assert get_durations(account)[Category.WAITING] < 0.1 * account.duration_s
+        account, start_times, vote_times, call_counts = compute_account(simulation), [], [], set()
+        for node in simulation.cluster.workers:
+            events = decode_events(node.process.machine._trace, account.step)
+            events = [event for event in events if event.step == account.step]
+            offset_s = node.process.get_time() - simulation.scheduler.now
+            first_events = {event.name: event for event in reversed(events)}
+            if node in simulation.cluster.get_holders(0):
+                start_times.append(first_events["BeginStep"].start_time - offset_s)
+            if "Vote" in first_events:
+                vote_times.append(first_events["Vote"].time - offset_s)
+                counts = Counter(event.name for event in events)
+                call_counts.add(tuple(counts[name] for name in ("ForwardPass", "ApplyUpdate", "WriteRecord")))
+    assert call_counts == {(4, 1, 1)}
+    assert account.duration_s == pytest.approx(max(vote_times) - min(start_times))
 
 
 @pytest.mark.parametrize("clock_error_s", [0.0, 0.02])

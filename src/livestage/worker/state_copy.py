@@ -205,7 +205,7 @@ class StateCopy:
         # While no source reaches the head, any version from the floor on is a start from which steps can run.
         self._first_request_time = min(self._first_request_time, self._outbox.now)
         unanswered_s = self._outbox.now - self._first_request_time if self.partial is None else 0.0
-        # The leader replaces an urgent learner without progress, and a lagging survivor can need many seconds.
+        # The leader replaces an urgent learner without progress before a lagging survivor has the head.
         head_timeout_s = TIMEOUTS.lag_s if view.is_urgent else TIMEOUTS.demotion_s
         min_version = view.retention_floor if unanswered_s > head_timeout_s else view.head
         request = PinRequest(

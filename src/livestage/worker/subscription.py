@@ -318,9 +318,10 @@ class Subscription:
         self._senders = senders
 
     def _await_stream(self, view: View) -> None:
-        timeout_s = compute_backoff(
-            view.step_time_s + TIMEOUTS.lag_s, self._retry_count // 2, TIMEOUTS.demotion_s
-        )
+        # A committed step's shard has no assigned source, and only a poll shows which holders computed it.
+        is_complete = self._stream != MAIN_STREAM and self._position.step <= view.head
+        usual_s = 0.0 if is_complete else view.step_time_s
+        timeout_s = compute_backoff(usual_s + TIMEOUTS.lag_s, self._retry_count // 2, TIMEOUTS.demotion_s)
         if not self._retry_count:
             timeout_s += self._probes.queue_allowance_s
         self.phase = SubscriptionPhase.STREAMING
