@@ -1,0 +1,3 @@
+# Overlapped steps
+
+## A lone survivor
