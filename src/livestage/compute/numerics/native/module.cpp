@@ -21,6 +21,7 @@ PyObject* replace_library_functions(PyObject*, PyObject*) {
     livestage::add_blas_replacements(replacements);
     livestage::add_vector_math_replacements(replacements, library);
     livestage::add_openmp_replacements(replacements, library);
+    livestage::add_split_operator_replacements(replacements, library);
     livestage::rebind_functions(library, replacements);
   } catch (const std::exception& error) {
     return PyErr_Format(PyExc_RuntimeError, "%s", error.what());
@@ -42,6 +43,10 @@ PyObject* set_part_count(PyObject*, PyObject* arguments) {
   if (!PyArg_ParseTuple(arguments, "i", &part_count)) return nullptr;
   livestage::set_part_count(part_count);
   Py_RETURN_NONE;
+}
+
+PyObject* set_operator_splitting(PyObject*, PyObject* is_enabled) {
+  return PyBool_FromLong(livestage::set_operator_splitting(is_enabled == Py_True));
 }
 
 PyObject* list_kernel_forms(PyObject*, PyObject*) {
@@ -85,6 +90,7 @@ PyMethodDef methods[] = {
     {"replace_library_functions", replace_library_functions, METH_NOARGS, nullptr},
     {"set_thread_count", set_thread_count, METH_VARARGS, nullptr},
     {"set_part_count", set_part_count, METH_VARARGS, nullptr},
+    {"set_operator_splitting", set_operator_splitting, METH_O, nullptr},
     {"list_kernel_forms", list_kernel_forms, METH_NOARGS, nullptr},
     {"select_kernel_form", select_kernel_form, METH_VARARGS, nullptr},
     {"encode_gradient", livestage::python::encode_gradient, METH_VARARGS, nullptr},
@@ -101,13 +107,13 @@ PyModuleDef module = {
 }  // namespace
 
 namespace livestage {
-extern PyMethodDef boundary_methods[], convolution_methods[], recurrence_methods[];
+extern PyMethodDef boundary_methods[], container_methods[], convolution_methods[], recurrence_methods[];
 extern PyMethodDef fast_methods[], int8_methods[], update_methods[];
 }
 
 PyMODINIT_FUNC PyInit__native() {
   PyObject* result = PyModule_Create(&module);
-  for (PyMethodDef* functions : {livestage::boundary_methods, livestage::convolution_methods,
+  for (PyMethodDef* functions : {livestage::boundary_methods, livestage::container_methods, livestage::convolution_methods,
                                  livestage::recurrence_methods,
                                  livestage::fast_methods, livestage::int8_methods, livestage::update_methods}) {
     if (result != nullptr && PyModule_AddFunctions(result, functions) != 0) Py_CLEAR(result);
