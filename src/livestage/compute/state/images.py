@@ -41,6 +41,7 @@ class ImageBuffer:
         self._export: weakref.ref[object] | None = None
         self._shared_memory = find_shared_memory(region)
         self._is_padding_zero = True
+        self.is_being_written = False
         self.resize(layout, size)
 
     @classmethod
@@ -90,6 +91,7 @@ class ImageBuffer:
         self._is_padding_zero = True
 
     def prepare_for_writing(self) -> None:
+        self.is_being_written = True
         if self._shared_memory is not None:
             self._shared_memory.finish_prefault()
             self._shared_memory.set_writable(True)
@@ -119,7 +121,7 @@ class ImageBuffer:
         run_parallel([functools.partial(hash_chunks, missing[at::part_count]) for at in range(part_count)])
         if self._shared_memory is not None:
             self._shared_memory.set_writable(False)
-        data = export_memory(self.memory)
+        data, self.is_being_written = export_memory(self.memory), False
         self._export = weakref.ref(data.obj)
         return StateImage(StateDescriptor(size, b"".join(digests[index] for index in indices)), data)
 
@@ -149,12 +151,12 @@ class ImagePool:
     def acquire(self, layout: StateLayout, size: int) -> ImageBuffer:
         """Return an unreferenced buffer. Until it is published, later calls return the same one if it fits."""
         self._buffers = [item for item in self._buffers if item.capacity >= size or item.is_referenced]
+        self._buffers.sort(key=lambda item: not item.is_being_written)
         self.trim(MAX_POOLED_IMAGE_COUNT)
         buffer = next((b for b in self._buffers if b.capacity >= size and not b.is_referenced), None)
         if buffer is None:
             buffer = ImageBuffer.allocate(layout, size, self._is_shared)
             self._buffers.append(buffer)
-        self._buffers.sort(key=lambda item: item is not buffer)
         buffer.resize(layout, size)
         buffer.prepare_for_writing()
         return buffer
