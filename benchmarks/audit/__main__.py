@@ -45,7 +45,7 @@ def run_local_audit(
     state_mb: float = 0.6,
     link_mbps: float = 20.0,
     episode: list[str] | None = None,
-    shard_count: int = 1,
+    shard_count: Annotated[int, typer.Option(help='0 stands for "auto".')] = 1,
     holders_per_stage: int = 3,
     gradient_bits: int = 32,
     is_quantized: Annotated[bool, typer.Option("--int8", help="Also 16-bit boundaries.")] = False,
@@ -64,7 +64,7 @@ def run_local_audit(
     output_directory.mkdir(parents=True)
     job = create_sized_job(3, int(state_mb * 1e6), 8_000, step_period_s, holders_per_stage, seed)
     model = FAULTY_MODEL if shard_count == 1 else SHARDED_FAULTY_MODEL
-    keys = {"model": model, "data_parallel_size": shard_count, "gradient_bits": gradient_bits}
+    keys = {"model": model, "data_parallel_size": shard_count or "auto", "gradient_bits": gradient_bits}
     keys |= {"matmul_precision": "int8", "boundary_bits": 16} if is_quantized else {}
     job = msgspec.convert(msgspec.to_builtins(job) | keys, type(job))
     history = History(seed)

@@ -20,6 +20,7 @@ from livestage.forecasting.options import parse_options
 from livestage.protocol.digests import compute_stream_digest
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
+from livestage.protocol.records import StepPlan
 from livestage.protocol.revisions import apply_revision, get_revision_number
 from livestage.protocol.state import StateImage
 from livestage.storage.log import LogReader
@@ -88,7 +89,7 @@ def collect_evidence(directory: Path, history: History) -> Evidence:
                 learning_rate_scale=record.spec.learning_rate_scale,
                 is_skipped=record.spec.is_skipped,
                 controls=[(control.kind.value, control.value) for control in record.controls],
-                plan={key: getattr(record.spec.full_plan, key) for key in evidence.job_plans[0]},
+                plan=describe_plan(record.spec.full_plan, job),
                 sum_digests=[item.forward_input.hex() for item in record.results if record.spec.is_sharded],
                 revision=get_revision_number(revision),
                 restored_version=record.spec.rollback and record.spec.rollback.version,
@@ -132,10 +133,20 @@ def collect_evidence(directory: Path, history: History) -> Evidence:
 def get_job_plan(job: JobConfig) -> dict[str, Any]:
     return {
         "shard_count": job.data_parallel_size,
-        "gradient_bits": job.gradient_bits if job.data_parallel_size > 1 else 32,
+        "gradient_bits": job.gradient_bits if job.is_sharded else 32,
         "matmul_precision": job.matmul_precision,
         "boundary_bits": job.boundary_bits,
     }
+
+
+def describe_plan(plan: StepPlan, job: JobConfig) -> dict[str, Any]:
+    """Like `get_job_plan`. The shard count is "auto" only for a layout that the job allows."""
+    sizes = plan.shard_sizes
+    is_layout = (
+        2 <= len(sizes) == plan.shard_count <= job.max_shard_count and sum(sizes) == plan.microbatch_count
+    )
+    values = {key: getattr(plan, key) for key in get_job_plan(job)}
+    return values | {"shard_count": "auto" if is_layout else sizes or plan.shard_count}
 
 
 def compute_learning_rate(job: JobConfig, update_count: int) -> float:

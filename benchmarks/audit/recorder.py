@@ -284,8 +284,8 @@ def _iterate_producer_batches(job: JobConfig, seed: int) -> Iterator[bytes]:
     """With shards, a fifth of the batches are shortened, which leaves shards uneven or empty."""
     generator = random.Random(seed)
     for payload in iterate_batches(job, None, seed):
-        if job.data_parallel_size > 1 and generator.random() < 0.2:
-            row_count = generator.randint(1, job.data_parallel_size + 1)
+        if job.is_sharded and generator.random() < 0.2:
+            row_count = generator.randint(1, job.max_shard_count + 1)
             yield encode_batch({name: array[:row_count] for name, array in decode_batch(payload).items()})
         else:
             yield payload

@@ -108,7 +108,7 @@ def compute_link_bound(manifest: JobManifest, link_mbps: float) -> float:
     job = manifest.config
     sizes = [stage.activation_bytes for stage in manifest.stages[:-1]]
     times_s = [8 * size / job.microbatch_count / (link_mbps * 1e6) for size in sizes]
-    return 2 * sum(times_s) + (job.microbatch_count / job.data_parallel_size - 1) * max(times_s, default=0.0)
+    return 2 * sum(times_s) + (job.microbatch_count / job.max_shard_count - 1) * max(times_s, default=0.0)
 
 
 def compute_coordinator_cpu(timeline: Timeline, usages: list[dict[str, Any]]) -> dict[str, list[float]]:
