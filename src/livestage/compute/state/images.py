@@ -151,9 +151,9 @@ class ImagePool:
     def acquire(self, layout: StateLayout, size: int) -> ImageBuffer:
         """Return an unreferenced buffer. Until it is published, later calls return the same one if it fits."""
         self._buffers = [item for item in self._buffers if item.capacity >= size or item.is_referenced]
-        self._buffers.sort(key=lambda item: not item.is_being_written)
         self.trim(MAX_POOLED_IMAGE_COUNT)
-        buffer = next((b for b in self._buffers if b.capacity >= size and not b.is_referenced), None)
+        spares = (item for item in self._buffers if item.capacity >= size and not item.is_referenced)
+        buffer = max(spares, key=lambda item: item.is_being_written, default=None)
         if buffer is None:
             buffer = ImageBuffer.allocate(layout, size, self._is_shared)
             self._buffers.append(buffer)
