@@ -149,7 +149,7 @@ class ImagePool:
         self._buffers: list[ImageBuffer] = []
 
     def acquire(self, layout: StateLayout, size: int) -> ImageBuffer:
-        """Return an unreferenced buffer. Until it is published, later calls return the same one if it fits."""
+        """Return an unreferenced buffer. Until it is published, later calls return it again if it fits."""
         self._buffers = [item for item in self._buffers if item.capacity >= size or item.is_referenced]
         self.trim(MAX_POOLED_IMAGE_COUNT)
         spares = (item for item in self._buffers if item.capacity >= size and not item.is_referenced)
