@@ -78,6 +78,8 @@ class Variant(nn.Module):
             return self.first(hidden + self.table.weight[: hidden.shape[1]]) @ self.table.weight.T
         if self.kind == "reversed":
             return hidden @ ReverseGradient.apply(self.first.weight.T)
+        if self.kind == "dropout":
+            return checkpoint(nn.functional.dropout, self.first(hidden), use_reentrant=False)
         if self.kind == "exempt":
             return self.exempt(hidden)
         if self.kind == "empty":
@@ -196,7 +198,7 @@ def test_narrow_layers_keep_the_bits_of_float32(monkeypatch):
 
 @pytest.mark.usefixtures("select_core_count")
 @pytest.mark.parametrize("optimizer", ["adamw", "sgd"])
-@pytest.mark.parametrize("kind", ["plain", "tied", "written", "conv1d", "table", "frozen"])
+@pytest.mark.parametrize("kind", ["plain", "tied", "written", "conv1d", "table", "frozen", "dropout"])
 def test_step_has_the_same_bits_after_an_update_a_load_and_an_abort(kind, optimizer):
     running, reloaded = create_pipeline(kind, optimizer), create_pipeline(kind, optimizer)
     for step in range(5):

@@ -1,4 +1,4 @@
-"""The GELU and attention of int8 steps: their accuracy, and equal bits in all forms and on any core count."""
+"""The GELU, attention and dropout of int8 steps: accuracy, and equal bits in all forms and on any cores."""
 
 import contextvars
 import itertools
@@ -10,7 +10,10 @@ import torch
 from torch.nn import functional
 
 from livestage.compute.numerics import _native, activate_profile
-from livestage.compute.numerics.fast_operators import are_fast_operators_enabled, is_long_attention_enabled
+from livestage.compute.numerics.fast_operators import (
+    are_fast_operators_enabled,
+    are_version_3_kernels_enabled,
+)
 from livestage.compute.numerics.threaded_operators import install_threaded_operators
 
 compute_attention = functional.scaled_dot_product_attention
@@ -33,7 +36,7 @@ def compute_fast_results(function, inputs, is_legacy=False):
     install_threaded_operators()
     context = contextvars.copy_context()
     context.run(are_fast_operators_enabled.set, True)
-    context.run(is_long_attention_enabled.set, not is_legacy)
+    context.run(are_version_3_kernels_enabled.set, not is_legacy)
     runs = []
     for form, core_count in itertools.product(_native.list_kernel_forms(), (1, 3)):
         activate_profile(core_count)
@@ -85,6 +88,25 @@ def test_long_causal_and_grouped_attention_is_accurate(length, width, is_causal,
     assert length == 1 or read_bits(results) != read_bits(compute_results(function, inputs))
 
 
+def drop_twice(values, probability=0.3):
+    torch.manual_seed(0)
+    return torch.stack([functional.dropout(values, probability) for _ in range(2)])
+
+
+@pytest.mark.parametrize("probability", [0.001, 0.1, 0.5])
+@pytest.mark.parametrize("is_transposed", [False, True])
+def test_dropout_masks_are_independent(probability, is_transposed):
+    values, function = torch.ones(1024, 1024), partial(drop_twice, probability=probability)
+    inputs = [values.T if is_transposed else values]
+    output, gradient = compute_fast_results(function, inputs)
+    assert not torch.equal(output, compute_results(function, inputs)[0])
+    first, second = (output == 0).double()
+    assert torch.equal(gradient == 0, (first * second).bool())
+    pairs = [first * other for other in (second, first.roll(1, 0), first.roll(1, 1))]
+    for sample, expected in [(first, probability), *((pair, probability**2) for pair in pairs)]:
+        assert abs(sample.mean() - expected) < 4 * math.sqrt(expected / sample.numel())
+
+
 @pytest.mark.parametrize("value", [math.inf, -math.nan])
 @pytest.mark.parametrize("index", range(3))
 def test_non_finite_value_stays_in_its_head(value, index):
@@ -102,6 +124,7 @@ def test_non_finite_value_stays_in_its_head(value, index):
         (partial(functional.gelu, approximate="tanh"), (1, 50), False),
         (partial(compute_attention, is_causal=True), (3, 1, 2, 8, 16), True),
         (partial(compute_attention, attn_mask=torch.eye(8)), (3, 1, 2, 8, 16), False),
+        (drop_twice, (1, 50), True),
         (compute_attention, (3, 1, 2, 65, 16), True),
         (compute_attention, (3, 1, 1, 2049, 16), False),
         (compute_attention, (3, 1, 2, 8, 20), False),

@@ -72,6 +72,9 @@ def wake_threads() -> None:
 def compute_gelu(results: _Floats, inputs: _Floats, gradients: _Floats = ..., /) -> None:
     """Store GELU of `inputs` or, with `gradients`, its derivative times those."""
 
+def draw_mask(results: _Floats, seed: int, probability: float, /) -> None:
+    """Store 1 with `probability`, and otherwise 0. Each element is a hash of `seed` and its index."""
+
 def compute_attention(arrays: list[_Floats], log_sums: _Floats, scale: float, is_causal: bool, /) -> None:
     """Each array has the shape [rows, heads, tokens, width]. The first three are the query, key and value.
 

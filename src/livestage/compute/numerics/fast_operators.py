@@ -1,4 +1,4 @@
-"""Native float32 kernels for GELU and attention, which replace PyTorch's in int8 steps.
+"""Native float32 kernels for GELU, attention and dropout, which replace PyTorch's in int8 steps.
 
 They are as accurate as PyTorch's, but round differently, and logged float32 steps must keep their bits. Each
 kernel has its operator's signature, and returns `None` for arguments that it does not support. Logged int8
@@ -18,8 +18,8 @@ MAX_ATTENTION_LENGTH, MAX_HEAD_WIDTH, HEAD_WIDTH_MULTIPLE = 2048, 128, 16
 """As in `native/fast_operators.h`."""
 
 are_fast_operators_enabled = ContextVar("are_fast_operators_enabled", default=False)
-is_long_attention_enabled = ContextVar("is_long_attention_enabled", default=False)
-"""Before `compute_version` 3, attention was not causal, had no shared heads, and had the following limit."""
+are_version_3_kernels_enabled = ContextVar("are_version_3_kernels_enabled", default=False)
+"""They add dropout's masks, and attention that is causal, shares heads or exceeds the following length."""
 MAX_LEGACY_ATTENTION_LENGTH = 64
 
 
@@ -48,7 +48,7 @@ def _supports_attention(query: Tensor, key: Tensor, value: Tensor, is_causal: bo
         and (shape[0], shape[1] % key_shape[1], *shape[2:]) == (key_shape[0], 0, *key_shape[2:])
         and (
             shape[2] <= MAX_ATTENTION_LENGTH
-            if is_long_attention_enabled.get()
+            if are_version_3_kernels_enabled.get()
             else shape[2] <= MAX_LEGACY_ATTENTION_LENGTH and shape == key_shape and not is_causal
         )
         and shape[3] <= MAX_HEAD_WIDTH
@@ -104,7 +104,19 @@ def _compute_attention_gradients(
     return tuple(results)
 
 
+def _draw_mask(mask: Tensor, p: float = 0.5, generator: torch.Generator | None = None) -> Tensor | None:
+    """PyTorch draws every element from `generator`, on one thread. This draws one seed."""
+    is_supported = mask.dtype is torch.float32 and mask.numel() < 1 << 32 and 0 <= p <= 1
+    if not (is_supported and are_version_3_kernels_enabled.get()):
+        return None
+    seed = int(torch.empty((), dtype=torch.int64).random_(generator=generator))
+    values = mask if mask.is_contiguous() else mask.new_empty(mask.shape)
+    _native.draw_mask(values.numpy(force=True), seed, p)
+    return mask if values is mask else mask.copy_(values)
+
+
 FAST_KERNELS: dict[str, Callable[..., object]] = {
+    "bernoulli_.float": _draw_mask,
     "gelu": _compute_gelu,
     "gelu_backward": _compute_gelu_gradient,
     "_scaled_dot_product_flash_attention_for_cpu": _compute_attention,

@@ -40,6 +40,7 @@ def _count_attention_parts(first: torch.Tensor, *_arguments: object) -> int:
 
 
 _PART_COUNTERS: dict[str, Callable[..., int]] = {
+    "bernoulli_.float": lambda *arguments: 1,
     **dict.fromkeys(("gelu", "gelu_backward", "silu", "silu_backward"), _count_elementwise_parts),
     "_scaled_dot_product_flash_attention_for_cpu": _count_attention_parts,
     "_scaled_dot_product_flash_attention_for_cpu_backward": _count_attention_parts,

@@ -24,6 +24,14 @@ PyObject* compute_gelu(PyObject*, PyObject* arguments) {
   });
 }
 
+PyObject* fill_mask(PyObject*, PyObject* arguments) {
+  Buffer results;
+  unsigned long long seed;
+  double probability;
+  if (!PyArg_ParseTuple(arguments, "w*Kd", &results, &seed, &probability)) return nullptr;
+  return run_without_gil([&] { draw_mask(seed, probability, results.count_rows(1), results.get_floats()); });
+}
+
 bool is_head_supported(int64_t length, int64_t width) {
   return length > 0 && length <= MAX_ATTENTION_LENGTH && width > 0 && width <= MAX_HEAD_WIDTH &&
          width % HEAD_WIDTH_MULTIPLE == 0;
@@ -132,6 +140,7 @@ PyObject* wake_pool_threads(PyObject*, PyObject*) {
 
 PyMethodDef fast_methods[] = {
     {"compute_gelu", compute_gelu, METH_VARARGS, nullptr},
+    {"draw_mask", fill_mask, METH_VARARGS, nullptr},
     {"compute_attention", compute_attention, METH_VARARGS, nullptr},
     {"compute_dense_block", compute_dense_block, METH_VARARGS, nullptr},
     {"wake_threads", wake_pool_threads, METH_NOARGS, nullptr},

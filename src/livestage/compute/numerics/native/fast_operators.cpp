@@ -1,4 +1,4 @@
-// Threading around the kernels of GELU and attention.
+// Threading around the kernels of GELU and attention, and the masks of dropout.
 #include "fast_operators.h"
 
 #include "blocking.h"
@@ -8,7 +8,7 @@
 namespace livestage {
 namespace {
 
-constexpr int64_t MIN_GELU_ELEMENTS_PER_TASK = 1 << 14, MIN_QUERY_ELEMENTS_PER_TASK = 1 << 12;
+constexpr int64_t MIN_ELEMENTS_PER_TASK = 1 << 14, MIN_QUERY_ELEMENTS_PER_TASK = 1 << 12;
 constexpr int64_t PREFETCH_HEAD_DISTANCE = 2, MAX_PREFETCHED_TOKEN_COUNT = 64;
 
 // Also prefetches a later head, because a head has more rows than hardware prefetchers have streams.
@@ -22,10 +22,29 @@ HeadMatrix select_head(const Attention& attention, const HeadArray& array, int64
   return {data, array.token_stride};
 }
 
+// The finalizer of MurmurHash3.
+inline uint32_t mix_bits(uint32_t x) {
+  x = (x ^ x >> 16) * 0x85EBCA6B;
+  x = (x ^ x >> 13) * 0xC2B2AE35;
+  return x ^ x >> 16;
+}
+
+__attribute__((target("avx2"))) void draw_mask_range(uint64_t seed, uint32_t threshold, int64_t start,
+                                                     int64_t stop, float* results) {
+  for (int64_t i = start; i < stop; ++i)
+    results[i] = mix_bits(mix_bits(uint32_t(i) + uint32_t(seed)) ^ uint32_t(seed >> 32)) >> 1 < threshold;
+}
+
 }  // namespace
 
+void draw_mask(uint64_t seed, double probability, int64_t count, float* results) {
+  run_ranges(count, MIN_ELEMENTS_PER_TASK, [&](int64_t start, int64_t stop) {
+    draw_mask_range(seed, probability * 0x1p31, start, stop, results);
+  });
+}
+
 void run_gelu(const float* inputs, const float* gradients, int64_t count, float* results) {
-  run_ranges(count, MIN_GELU_ELEMENTS_PER_TASK, [&](int64_t start, int64_t stop) {
+  run_ranges(count, MIN_ELEMENTS_PER_TASK, [&](int64_t start, int64_t stop) {
     get_selected_form().int8.fast.compute_gelu(inputs + start, gradients ? gradients + start : nullptr,
                                                stop - start, results + start);
   });

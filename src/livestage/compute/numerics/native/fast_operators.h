@@ -54,6 +54,9 @@ struct Attention {
 // Calls the selected form's kernel on the thread pool.
 void run_gelu(const float* inputs, const float* gradients, int64_t count, float* results);
 
+// Stores 1 with `probability`, and otherwise 0. `count` is below 2^32.
+void draw_mask(uint64_t seed, double probability, int64_t count, float* results);
+
 // Returns repeatable tasks that call the selected form's forward or backward kernel.
 TaskList plan_attention(const Attention& attention);
 

@@ -22,7 +22,7 @@ constexpr const char* OPERATOR_NAMES[] = {
     "pow_Tensor_Scalar", "relu", "threshold_backward", "sigmoid", "sigmoid_backward", "tanh", "tanh_backward",
     "clone", "_to_copy", "cat", "slice_backward", "select_backward", "sum_dim_IntList", "mean_dim",
     "native_layer_norm", "native_layer_norm_backward",
-    "_softmax", "_softmax_backward_data", "_log_softmax", "_log_softmax_backward_data"};
+    "_softmax", "_safe_softmax", "_softmax_backward_data", "_log_softmax", "_log_softmax_backward_data"};
 // clang-format on
 // Autograd adds two gradients in place only if nothing else refers to the first one's memory.
 constexpr char GRADIENT_ADDITION_PREFIX[] = "_ZN5torch8autograd11InputBuffer3addE";
