@@ -9,6 +9,7 @@ Unknown options go to every variant. Equal digests show equal bits.
 import argparse
 import contextlib
 import json
+import math
 import multiprocessing
 import os
 import random
@@ -92,6 +93,16 @@ def run_step(process: "subprocess.Popen[str]") -> Any:
     return json.loads(line)
 
 
+def describe_steps(rounds: list[list[Any]], index: int) -> str:
+    """Each part has its median, and in parentheses its median ratio to the first variant's in the same round."""
+    digest, pairs, parts = rounds[-1][index][0], [(item[index][1], item[0][1]) for item in rounds], []
+    for key in pairs[0][0]:
+        ratio = statistics.median(own[key] / first.get(key, math.nan) for own, first in pairs)
+        parts.append(f"{key} {1000 * statistics.median(own[key] for own, _ in pairs):.0f} ms ({ratio:.2f})")
+    totals_ms = [round(1000 * own["step"]) for own, _ in pairs]
+    return f"{', '.join(parts)}; steps of {min(totals_ms)} to {max(totals_ms)} ms; {digest}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("variants", nargs="+")
@@ -107,16 +118,8 @@ def main() -> None:
                 set_thread_affinities(process.pid, INTERFERENCES[name].is_hypervisor)
             with start_interference(INTERFERENCES[name]):
                 rounds = [list(map(run_step, processes)) for _ in range(options.rounds)]
-            for variant, results in zip(options.variants, zip(*rounds, strict=True), strict=True):
-                digests, steps = zip(*results, strict=True)
-                medians = (
-                    f"{key} {1000 * statistics.median(item[key] for item in steps):.0f}" for key in steps[0]
-                )
-                totals_ms = sorted(round(1000 * item["step"]) for item in steps)
-                print(
-                    f"{name}, {variant}: {', '.join(medians)} ms; steps {totals_ms[0]} to {totals_ms[-1]};",
-                    digests[-1],
-                )
+            for index, variant in enumerate(options.variants):
+                print(f"{name}, {variant}: {describe_steps(rounds, index)}")
 
 
 if __name__ == "__main__":

@@ -112,8 +112,8 @@ def create_step_function(options: Namespace, call_timed: Callable[..., Any]) -> 
 
     def run_step() -> bytes:
         stage.load(parent)  # `activation` has the schedule of the first step.
-        call_timed("begin", stage.begin_step, spec, b"")
-        call_timed("begin", stage.begin_shard, 0, b"")
+        call_timed("forward", stage.begin_step, spec, b"")
+        call_timed("forward", stage.begin_shard, 0, b"")
         for is_forward, index in iterate_passes(spec):
             if is_forward:
                 call_timed("forward", stage.forward, index, activation)
