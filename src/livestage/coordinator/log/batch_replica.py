@@ -14,6 +14,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.batch_fetcher import BatchFetcher, BatchKey
 
 MAX_CONCURRENT_DOWNLOADS = 16
+MAX_CHECKED_BATCHES = 1024
 
 
 class BatchReplica:
@@ -30,7 +31,7 @@ class BatchReplica:
         """It is on disk, and so are all queued batches before it."""
 
     def list_unconfirmed_batches(self, state: StoredState) -> list[BatchRecord]:
-        """Return the queued batches from the first that is not on disk, since the queue can be long."""
+        """Return some queued batches, from the first that is not on disk. The queue can be long."""
         last, step = self._last_stored, state.head + 1
         if last is not None and state.batches.get(last.step) is last:  # Another history has other objects.
             step = last.step + 1
@@ -38,7 +39,7 @@ class BatchReplica:
             step, state.batches[step].batch_digest
         ):
             self._last_stored, step = state.batches[step], step + 1
-        return [state.batches[step] for step in range(step, state.tail + 1)]
+        return [state.batches[step] for step in range(step, state.tail + 1)[:MAX_CHECKED_BATCHES]]
 
     def has_batches(self, last_step: int) -> bool:
         return self.find_last_stored_step(last_step) == last_step

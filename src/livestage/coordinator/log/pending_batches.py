@@ -1,5 +1,6 @@
 """A coordinator's batches that are not yet in its log, in memory and on disk."""
 
+import bisect
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -41,6 +42,8 @@ class PendingBatches:
         """Set if the last write failed."""
         self._failed_write: tuple[tuple[int, bytes], memoryview] | None = None
         self._unwritten: dict[tuple[int, bytes], _Batch] = {}
+        self._unwritten_keys: list[tuple[int, bytes]] = []
+        """In order, since a slow disk can be behind by the whole queue."""
         self._accepted_step = 0
         self._is_writing = self._was_accepted_last = False
 
@@ -76,8 +79,7 @@ class PendingBatches:
         if batch.is_durable:
             batch.report_durable()
         elif not batch.is_writing:
-            self._unwritten[step, batch_digest] = batch
-            self._start_write()
+            self._queue_write((step, batch_digest), batch)
 
     def handle_tick(self, accepted_step: int) -> None:
         """Keep `write_problem` current, also after the batch's producer has disconnected.
@@ -91,8 +93,7 @@ class PendingBatches:
         if key[0] > self.discarded_step:
             self.store_batch(*key, payload)
         elif self.write_problem is not None and not self._is_writing:
-            self._unwritten[key] = _Batch(payload)
-            self._start_write()
+            self._queue_write(key, _Batch(payload))
 
     def discard_batches(self, last_step: int) -> None:
         """Delete the batches up to `last_step`, which are in this log or in a majority's."""
@@ -104,7 +105,8 @@ class PendingBatches:
         for step in [step for step in self._batches if step <= last_step]:
             for batch_digest, batch in self._batches.pop(step).items():
                 self.byte_count -= len(batch.payload)
-                self._unwritten.pop((step, batch_digest), None)
+                if self._unwritten.pop((step, batch_digest), None) is not None:
+                    self._unwritten_keys.remove((step, batch_digest))
                 if batch.has_file:
                     keys.add((step, batch_digest))
 
@@ -117,13 +119,19 @@ class PendingBatches:
                 delete_files, lambda _: None, self._context.report_disk_problem
             )
 
+    def _queue_write(self, key: tuple[int, bytes], batch: _Batch) -> None:
+        if key not in self._unwritten:
+            bisect.insort(self._unwritten_keys, key)
+        self._unwritten[key] = batch
+        self._start_write()
+
     def _start_write(self) -> None:
         """Batches that wait for acceptance take turns with accepted ones, of which there can be many."""
         if self._is_writing or not self._unwritten:
             return
-        key = min(
-            self._unwritten, key=lambda k: ((k[0] <= self._accepted_step) == self._was_accepted_last, k)
-        )
+        accepted_count = bisect.bisect_left(self._unwritten_keys, (self._accepted_step + 1, b""))
+        is_waiting_next = self._was_accepted_last and accepted_count < len(self._unwritten_keys)
+        key = self._unwritten_keys.pop(accepted_count if is_waiting_next else 0)
         batch, self._was_accepted_last = self._unwritten.pop(key), key[0] <= self._accepted_step
         is_probe = key[0] <= self.discarded_step
 
