@@ -30,6 +30,7 @@ class Regressor(sharded.RowWeighted, models.Regressor):
             "batch_norm": lambda: nn.BatchNorm1d(5),
             "assigned_buffer": AssignedBuffer,
             "dropout": nn.Dropout,
+            "hidden_write": HiddenWrite,
             "float_read": lambda: FloatRead(width),
         }.get(self.kind, nn.Tanh)
         layers = nn.Sequential(
@@ -68,6 +69,19 @@ class AssignedBuffer(nn.Module):
         if self.offset is None:
             self.offset = torch.ones(())
         return hidden + self.offset
+
+
+class HiddenWrite(nn.Module):
+    """For large inputs, it writes its parameter in a way that no version counter shows."""
+
+    def __init__(self):
+        super().__init__()
+        self.gain = nn.Parameter(torch.ones(1))
+
+    def forward(self, hidden):
+        if float(f"{hidden.max():f}") > 1000:
+            self.gain.view(-1).detach().numpy()[0] = 2
+        return hidden * self.gain
 
 
 class FloatRead(nn.Module):

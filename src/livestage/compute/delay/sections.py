@@ -1,6 +1,8 @@
 """The two sections of an image that hold predicted weights, and the form in which passes read one."""
 
-from collections.abc import Collection, Iterable, Mapping
+import contextlib
+import mmap
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import torch
@@ -9,6 +11,7 @@ from livestage.compute.numerics import _native
 from livestage.compute.numerics.int8 import QuantizedWeight
 from livestage.compute.state.images import ImageBuffer
 from livestage.compute.state.stage_state import StageState
+from livestage.storage.memory import call_libc
 from livestage.storage.state_layout import TENSOR_ALIGNMENT, StateLayout, TensorEntry, TensorKind
 
 SECTION_NAMES = ("next", "following")
@@ -70,8 +73,12 @@ def count_section_bytes(state: StageState) -> int:
 
 
 def _allocate_tensors(entries: Iterable[TensorEntry]) -> ImageBuffer:
+    """The memory has pages of its own."""
     layout = StateLayout(entries)
-    return ImageBuffer.allocate(layout, layout.trailer_offset)
+    region = mmap.mmap(-1, layout.trailer_offset + mmap.PAGESIZE, flags=mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
+        region.madvise(mmap.MADV_HUGEPAGE)
+    return ImageBuffer(layout, memoryview(region), layout.trailer_offset)
 
 
 def create_section(layout: SectionLayout, image: ImageBuffer) -> Section:
@@ -104,13 +111,24 @@ class PassWeights:
         self._needs_floats = needs_floats
         self._has_constants = self._has_predictions = False
 
+    @contextlib.contextmanager
+    def _allow_writes(self) -> Iterator[None]:
+        """Afterwards, a write to `tensors` raises SIGSEGV, so that it reaches no other shard."""
+        memory = self.tensors.floats.data_ptr(), self.tensors.capacity
+        call_libc("mprotect", *memory, mmap.PROT_READ | mmap.PROT_WRITE)
+        try:
+            yield
+        finally:
+            call_libc("mprotect", *memory, mmap.PROT_READ)
+
     def prefault_memory(self) -> None:
         """Otherwise the first two steps after a copy would each wait for the pages of their weights."""
-        for entry in self.tensors.layout.entries:
-            if entry in self.quantized:
-                self.quantized[entry].native_arguments[1].fill(0)
-            if self._needs_floats or entry not in self.quantized:
-                self.tensors.get_tensor(entry).zero_()
+        with self._allow_writes():
+            for entry in self.tensors.layout.entries:
+                if entry in self.quantized:
+                    self.quantized[entry].native_arguments[1].fill(0)
+                if self._needs_floats or entry not in self.quantized:
+                    self.tensors.get_tensor(entry).zero_()
         self.invalidate_all()
 
     def invalidate_all(self) -> None:
@@ -124,20 +142,23 @@ class PassWeights:
 
     def load_stale(self, section: Section, image: ImageBuffer) -> None:
         """`image` supplies the buffers, and the parameters that no update changes."""
-        layout = section.layout
-        for entry in self.tensors.layout.entries:
-            target, quantized = self.tensors.get_tensor(entry), self.quantized.get(entry)
-            if entry not in layout.values:
-                if not self._has_constants:
-                    target.copy_(image.get_tensor(entry))
-                if quantized is not None:
-                    quantized.quantize_stale_rows(target)
-            elif quantized is not None:
-                integers, scales = section.get_values(entry), section.get_scales(entry)
-                quantized.pack_stale_rows(integers, scales)
-                if self._needs_floats and not self._has_predictions:
-                    shape = entry.shape[0], entry.shape[1]
-                    _native.dequantize_int8_weight(shape, target.numpy(), integers.numpy(), scales.numpy())
-            elif not self._has_predictions:
-                target.copy_(section.get_values(entry))
+        with self._allow_writes():
+            for entry in self.tensors.layout.entries:
+                self._load_entry(entry, section, image)
         self._has_constants = self._has_predictions = True
+
+    def _load_entry(self, entry: TensorEntry, section: Section, image: ImageBuffer) -> None:
+        target, quantized = self.tensors.get_tensor(entry), self.quantized.get(entry)
+        if entry not in section.layout.values:
+            if not self._has_constants:
+                target.copy_(image.get_tensor(entry))
+            if quantized is not None:
+                quantized.quantize_stale_rows(target)
+        elif quantized is not None:
+            integers, scales = section.get_values(entry), section.get_scales(entry)
+            quantized.pack_stale_rows(integers, scales)
+            if self._needs_floats and not self._has_predictions:
+                shape = entry.shape[0], entry.shape[1]
+                _native.dequantize_int8_weight(shape, target.numpy(), integers.numpy(), scales.numpy())
+        elif not self._has_predictions:
+            target.copy_(section.get_values(entry))
