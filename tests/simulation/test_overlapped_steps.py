@@ -19,7 +19,7 @@ from tests.simulation.revisions import Updater
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import OVERLAPPED, Settings
-from tests.simulation.simulation import DRAIN_NOTICE_S, Simulation, create_simulation
+from tests.simulation.simulation import DRAIN_NOTICE_S, STALL_LIMIT_S, Simulation, create_simulation
 
 
 def get_stepper(node: Node) -> Stepper:
@@ -61,13 +61,13 @@ def test_batch_that_raises_does_not_prevent_the_previous_step(raising_stage: int
     with create_simulation(settings=settings) as simulation:
         commits = simulation.history.commits
         simulation.warm_up()
-        simulation.producers[0].next_kind = RAISING_BATCH
-        simulation.wait_until(
-            lambda: any(record.spec.is_skipped for record in commits.values()), 30, "P4", "a skipped step"
-        )
+        simulation.producers[0].next_kind, step = RAISING_BATCH, len(simulation.batches.payloads) + 1
+        wait_for_setup(simulation, lambda: simulation.scheduler.coverage["step_failed"], "the exception")
+        simulation.wait_until(lambda: step - 1 in commits, STALL_LIMIT_S, "P4", "the previous step")
+        wait_for_setup(simulation, lambda: step in commits, "the skip")
         wait_for_overlap(simulation, simulation.cluster.get_holders(raising_stage)[0])
         heal_and_require_progress(simulation, "skip")
-        assert sum(record.spec.is_skipped for record in commits.values()) == 1
+        assert [record.step for record in commits.values() if record.spec.is_skipped] == [step]
 
 
 def submit_non_finite_batch(simulation: Simulation, node: Node) -> None:
@@ -136,7 +136,7 @@ MUTATIONS = {
     "serial_after_a_failure": (
         Substitution(Stepper.can_start_early, "and not self.failed_attempt_count", ""),
         lambda: test_batch_that_raises_does_not_prevent_the_previous_step(0),
-        "P4: a skipped step",
+        "P4: the previous step",
     ),
     "early_failure_discards_both_steps": (
         Substitution(Stepper._retry_step, "min(step, self.next_step)", "step"),
@@ -161,3 +161,21 @@ def test_scenario_fails_without_the_rule(name: str) -> None:
     substitution, run_scenario, expected_violation = MUTATIONS[name]
     with mutate(substitution), pytest.raises((Violation, InvariantError), match=expected_violation):
         run_scenario()
+
+
+def test_different_holders_stand_in_for_a_crashed_one_in_overlapping_steps() -> None:
+    with create_simulation(
+        settings=replace(OVERLAPPED, holders_per_stage=6, server_count=24, data_parallel_size=3)
+    ) as simulation:
+        simulation.warm_up()
+        crashed, observer, *_ = simulation.cluster.get_holders(1)
+        wait_for_overlap(simulation, crashed)
+        simulation.cluster.kill_node(crashed)
+        session = observer.process.machine.machine.session
+        wait_for_setup(simulation, lambda: len(session.view.get_other_holders()) == 4, "the detection")
+        names = [observer.name, *session.view.get_other_holders()]
+        substitutes = [
+            [name for name in names if len(assignment.own.list_shards(name)) > 1]
+            for assignment in session.view.assignments[:2]
+        ]
+        assert list(map(len, substitutes)) == [1, 1] and substitutes[0] != substitutes[1]

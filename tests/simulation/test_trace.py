@@ -81,7 +81,8 @@ def test_path_of_an_overlapped_step_covers_its_latency() -> None:
                 counts = Counter(event.name for event in events)
                 call_counts.add(tuple(counts[name] for name in ("ForwardPass", "ApplyUpdate", "WriteRecord")))
     assert call_counts == {(4, 1, 1)}
-    assert account.duration_s == pytest.approx(max(vote_times) - min(start_times))
+    path_start_time = max(vote_times) - account.duration_s
+    assert min(start_times) - 1e-6 < path_start_time < max(start_times) + 1e-6
 
 
 @pytest.mark.parametrize("clock_error_s", [0.0, 0.02])

@@ -294,9 +294,18 @@ class Assignments:
             work.current = planned
         else:
             current = shard_layout.retain_holders(work.current, retained)
+            # Overlapping steps run at once, so different holders stand in for them.
+            names.sort(key=functools.partial(self._count_added_shards, index))
             work.current = shard_layout.repair_assignment(current, names, counts, hosts)
             if is_partly_reached or (is_next_step and self._overdue_count):
                 work.current = shard_layout.promote_checkers(work.current)
+
+    def _count_added_shards(self, index: int, name: str) -> int:
+        """Return how many shards the repairs of the listed steps have given a holder of stage `index`."""
+        works = (stages[index] for stages in self._steps.values())
+        return sum(
+            len(work.current.list_shards(name)) - len(work.planned.list_shards(name)) for work in works
+        )
 
     def _find_overdue_groups(self, index: int) -> Collection[int]:
         """Without two votes, the only holder that has a shard's result may be unable to send it."""
