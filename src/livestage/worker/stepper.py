@@ -53,8 +53,12 @@ from livestage.worker.watchdog import Watchdog
 
 _MAX_QUEUED_CALLS = 3
 """Enough to keep the executor busy. A sum that other holders wait for queues behind no more than these."""
-_MAX_QUEUED_OVERLAPPING_CALLS = 1
-"""Except forward passes, which wait for these in each stage. See journal/overlapped-steps.md."""
+_BOTTLENECK_UTILIZATION = 0.7
+"""While two steps overlap, a forward pass waits in each stage for the calls that are queued there.
+
+So a holder queues only one other call at a time, unless its executor is busy for more of the period than
+this, and must not wait for the event loop. See journal/overlapped-steps.md.
+"""
 
 
 class StepperPhase(enum.Enum):
@@ -107,6 +111,7 @@ class Stepper:
         self._is_resumed = False
         self._queued_calls: set[Task] = set()
         """The unfinished calls of `ShardWork`."""
+        self._is_bottleneck = False
         self._failed_step = 0
         self._mismatches = (0, 0)
         """A committed step, and how often its committed inputs have given another result."""
@@ -328,6 +333,7 @@ class Stepper:
     def handle_tick(self, view: View) -> None:
         run = self._find_task_run(self._context.outbox.get_running_task(Lane.COMPUTE))
         self.watchdog.handle_tick(None if run is None else run.step, self.last_compute_s, view)
+        self._is_bottleneck = self.last_compute_s > _BOTTLENECK_UTILIZATION * view.step_period_s
         if view.pending or view.head > self.version:
             self._is_idle_reload = False
         self._start_due_load()
@@ -371,7 +377,7 @@ class Stepper:
             if len(shards.work.shards) > 1:
                 break  # It stands in for other holders, so the commit waits for this step's calls.
         for run, shards in runs:
-            limit = _MAX_QUEUED_CALLS if self.early_run is None else _MAX_QUEUED_OVERLAPPING_CALLS
+            limit = _MAX_QUEUED_CALLS if self.early_run is None else 1 + self._is_bottleneck
             self._queue_calls(run, partial(shards.take_call, has_parent=run is not self.early_run), limit)
 
     def _queue_calls(self, run: StepRun, take_call: Callable[[], StepTask | None], limit: int) -> None:
