@@ -87,7 +87,7 @@ def test_series_do_not_depend_on_the_sizes_in_which_they_are_stored_and_moved(tm
     for index, slots in enumerate([range(100, 200), range(120), range(200, 300)]):
         append_rows(tmp_path / f"{index}.csv", [f"cell{n}" for n in range(20 + 5 * index)], slots, END_TIME)
     expected = list(iterate_forecasts(ECHO_FORECASTER, load_series(tmp_path)))
-    monkeypatch.setattr(collector, "MAX_PENDING_COUNT", 1)
+    monkeypatch.setattr(collector, "MAX_PENDING_CELLS", 1)
     monkeypatch.setattr(series_store, "MAX_MOVED_COUNT", 150)
     assert list(iterate_forecasts(ECHO_FORECASTER, load_series(tmp_path))) == expected
 

@@ -1,5 +1,6 @@
 """Reads a source's rows into series, in memory that follows the observations and not the rows."""
 
+import itertools
 from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -18,8 +19,8 @@ from livestage.forecasting.series import Series
 from livestage.forecasting.series_store import Observations
 
 MAX_PREFETCHED_READS = 16
-MAX_PENDING_COUNT = 1 << 19
-"""Observations are stored this many at a time, since the cost of an insertion follows its series."""
+MAX_PENDING_CELLS = 1 << 19
+"""Rows are stored together, since lookups and insertions cost as much as their distinct series."""
 
 
 class SeriesCollector:
@@ -29,22 +30,18 @@ class SeriesCollector:
         self._dataset = SeriesDataset(source.schema, notices, max_observation_count)
         self._dataset.omits_undecided_rows = False
         self._monitor = IdMonitor(is_stream=max_observation_count is not None)
-        self._pending: list[Observations] = []
+        self._pending: list[Rows] = []
         self._pending_count = 0
         self._gap_rows: list[Rows] = []
         """The rows with a missing value. Its series may have its first value in a later row."""
 
     def add_rows(self, rows: Rows) -> None:
-        if not len(rows):
-            return
-        self._dataset.schema = self._source.schema
-        self._monitor.check_rows(rows, self._source.schema)
-        self._pending.append(self._dataset.convert_rows(rows)[0])
-        self._pending_count += len(self._pending[-1].points)
-        if self._pending_count >= MAX_PENDING_COUNT:
-            self._store_pending()
-        if not rows.is_time_table and len(gap_rows := _select_gap_rows(rows)):
-            self._gap_rows.append(gap_rows)
+        if len(rows):
+            self._monitor.check_rows(rows, self._source.schema)
+            self._pending.append(rows)
+            self._pending_count += len(rows) * rows.table.num_columns
+            if self._pending_count >= MAX_PENDING_CELLS:
+                self._store_pending()
 
     def has_trainable_series(self) -> bool:
         self._store_pending()
@@ -52,14 +49,19 @@ class SeriesCollector:
 
     def iterate_series(self, retained_slot_count: int | None = None) -> Iterator[Series]:
         """See `SeriesDataset.iterate_series`."""
-        self._dataset.schema = self._source.schema
         self._store_pending()
         while self._gap_rows:
             self._dataset.add_gaps(self._gap_rows.pop())
         return self._dataset.iterate_series(self._source.name, retained_slot_count)
 
     def _store_pending(self) -> None:
-        parts, self._pending, self._pending_count = self._pending, [], 0
+        pending, self._pending, self._pending_count = self._pending, [], 0
+        self._dataset.schema, parts = self._source.schema, []
+        for _, group in itertools.groupby(pending, _describe_layout):
+            rows = _concatenate_rows(list(group))
+            parts.append(self._dataset.convert_rows(rows)[0])
+            if not rows.is_time_table and len(gap_rows := _select_gap_rows(rows)):
+                self._gap_rows.append(gap_rows)
         if parts:
             self._dataset.add_observations(Observations(*map(np.concatenate, zip(*parts, strict=True))))
 
@@ -98,3 +100,24 @@ def _select_gap_rows(rows: Rows) -> Rows:
             has_gap |= np.isnan(column.to_numpy())
     table, line_numbers = rows.table.filter(has_gap), rows.line_numbers[has_gap]
     return replace(rows, line_numbers=line_numbers, table=table, times=rows.times[has_gap], units={})
+
+
+def _describe_layout(rows: Rows) -> object:
+    return (
+        rows.source_name,
+        rows.stem,
+        rows.table.schema,
+        list(rows.units),
+        rows.has_dates,
+        rows.is_time_table,
+    )
+
+
+def _concatenate_rows(parts: list[Rows]) -> Rows:
+    return replace(
+        parts[0],
+        line_numbers=np.concatenate([rows.line_numbers for rows in parts]),
+        table=pa.concat_tables(rows.table for rows in parts),
+        times=np.concatenate([rows.times for rows in parts if rows.times is not None]),
+        units={name: np.concatenate([rows.units[name] for rows in parts]) for name in parts[0].units},
+    )

@@ -1,5 +1,6 @@
 """A time series on a regular grid of slots, stored sparsely so that a long gap costs no memory."""
 
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -17,6 +18,7 @@ LATENESS_CYCLE_ROWS = 12
 """A multiple of the short cycles in which polls are late."""
 MAX_REPEATED_POLL_INTERVAL_S = 23 * 3600
 """With a longer period, groups of rows are more likely the busy hours of each day than repeats of a poll."""
+MAX_CACHED_GRIDS = 4
 MAX_SLOT = 2**53
 MIN_CONFLICT_COUNT = 8
 COUNTER_ROLES = (Role.COUNTER, Role.COUNTER32)
@@ -94,7 +96,9 @@ def create_grid(name: str, times: FloatArray, scale: TimeScale | None, interval:
     if interval:
         offsets = _count_intervals(times, differences, interval)
     elif differences.any():
-        offsets, interval = _compute_offsets(times, differences, scale.unit_s if scale else None)
+        offsets, interval = _compute_shared_offsets(
+            times.astype(np.float64).tobytes(), scale.unit_s if scale else None
+        )
     else:
         offsets, interval = np.zeros(len(times)), 1.0
     if offsets[-1] > MAX_SLOT:
@@ -120,6 +124,15 @@ def build_series(name: str, grid: Grid, values: FloatArray, role: Role = Role.GA
         values = np.add.reduceat(values, starts) / np.diff(starts, append=len(values))
     axis = TimeAxis(float(last_time), interval, scale, trailing_slot_count)
     return Series(name, slots, values, interval * scale.unit_s if scale else None, axis)
+
+
+@functools.lru_cache(MAX_CACHED_GRIDS)
+def _compute_shared_offsets(encoded_times: bytes, unit_s: float | None) -> tuple[FloatArray, float]:
+    """Series that one system exports usually have equal times."""
+    times = np.frombuffer(encoded_times)
+    offsets, interval = _compute_offsets(times, np.diff(times), unit_s)
+    offsets.flags.writeable = False
+    return offsets, interval
 
 
 def _compute_offsets(
