@@ -1,5 +1,6 @@
 """Reads a source's rows into series, in memory that follows the observations and not the rows."""
 
+import gc
 import itertools
 from collections.abc import Iterator
 from dataclasses import replace
@@ -17,7 +18,10 @@ from livestage.forecasting.id_checks import IdMonitor
 from livestage.forecasting.prefetch import prefetch_items
 from livestage.forecasting.series import Series
 from livestage.forecasting.series_store import Observations
+from livestage.storage.memory import release_freed_memory
 
+MIN_RELEASED_BYTES = 64 << 20
+"""Less does not repay a garbage collection."""
 MAX_PREFETCHED_READS = 16
 MAX_PENDING_CELLS = 1 << 19
 """Rows are stored together, since lookups and insertions cost as much as their distinct series."""
@@ -69,10 +73,10 @@ class SeriesCollector:
 def collect_source(source: Source, notices: Notices) -> SeriesCollector:
     collector = SeriesCollector(source, notices)
     source.prepare_schema()
-    pa.default_memory_pool().release_unused()  # The proposer's sample.
+    _release_memory()  # The proposer's sample takes 500 MB.
     for rows in prefetch_items(iterate_all_rows(source), MAX_PREFETCHED_READS):
         collector.add_rows(rows)
-    pa.default_memory_pool().release_unused()
+    _release_memory()
     return collector
 
 
@@ -90,6 +94,13 @@ def load_collector(
 
     notices = notices or Notices()
     return collect_source(open_source(path, stated or Schema(), notices, propose_series), notices)
+
+
+def _release_memory() -> None:
+    if pa.default_memory_pool().max_memory() >= MIN_RELEASED_BYTES:
+        gc.collect()
+        pa.default_memory_pool().release_unused()
+        release_freed_memory()
 
 
 def _select_gap_rows(rows: Rows) -> Rows:

@@ -52,6 +52,8 @@ from livestage.protocol.job import JobConfig, MatmulPrecision
 from livestage.protocol.text import format_names
 from livestage.storage.snapshots import SnapshotReader
 
+_MIN_META_BUILD_BYTES = 64 << 20
+"""PyTorch's first operator on the meta device imports its compiler, which takes 2 s and 76 MB."""
 _TRIAL_ROW_COUNT = 32
 _LONG_STEP_COUNT = 10_000_000
 
@@ -311,7 +313,8 @@ def _load_float_forecaster(snapshot: Path, job_path: Path | None) -> Forecaster:
             return forecaster
     try:
         model = _create_built_in_model(weights, job)
-        with torch.device("meta"):
+        is_large = sum(tensor.nbytes for tensor in weights.values()) >= _MIN_META_BUILD_BYTES
+        with torch.device("meta" if is_large else "cpu"), seed_generators(0):
             module = model.build_stage(0, 1)
         module.load_state_dict(weights, assign=True)
     except (KeyError, IndexError, RuntimeError, InvalidInputError, msgspec.DecodeError) as error:

@@ -12,6 +12,7 @@ import numpy as np
 from livestage.feed.notices import Notices
 from livestage.forecasting.covariates import Covariates, load_holidays
 from livestage.forecasting.options import ForecasterOptions
+from livestage.forecasting.prefetch import prefetch_items
 from livestage.forecasting.series import FloatArray, Series, TimeAxis
 from livestage.forecasting.time_scales import EPOCH, SECONDS_PER_DAY
 from livestage.forecasting.windows import AnyWindowOptions, get_planning, read_windows, split_forecast
@@ -20,6 +21,7 @@ from livestage.protocol.errors import InvalidInputError
 if TYPE_CHECKING:
     from livestage.forecasting.evaluation import Forecaster
 
+MAX_PREFETCHED_GROUPS = 4
 MAX_BATCH_ROWS = 256
 MAX_BATCH_ACTIVATION_COUNT = 1 << 21
 """Enough tokens for efficient products. Larger batches would take longer to fill the fleet's pipeline."""
@@ -127,7 +129,8 @@ def create_forecasts(
 
 
 def iterate_forecasts(forecaster: "Forecaster", all_series: Iterable[Series]) -> Iterator[ForecastRow]:
-    for group in iterate_groups(all_series, forecaster.options):
+    groups = iterate_groups(all_series, forecaster.options)
+    for group in prefetch_items(groups, MAX_PREFETCHED_GROUPS):
         predictions = forecaster.predict_values(group.history, group.covariates)
         for forecast in create_forecasts(group, predictions, forecaster.options):
             yield from forecast.iterate_rows()

@@ -81,6 +81,10 @@ class TableConverter:
             units={name: units[mask] for name, units in self._units.items()},
         )
 
+    def close(self) -> None:
+        """Break the reference cycles, which would keep the records until a full garbage collection."""
+        self._problems.clear()
+
     @cached_property
     def _is_invalid(self) -> Mask:
         return np.asarray(np.any([mask for mask, _ in self._problems], axis=0) & ~self._is_omitted)

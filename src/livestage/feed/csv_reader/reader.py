@@ -177,4 +177,6 @@ class CsvReader:
             )
         for message, subject in converter.notices:
             self._notices.report_once(f"{self._source_name}: {message}", subject)
-        return converter.create_rows()
+        rows = converter.create_rows()
+        converter.close()
+        return rows
