@@ -59,12 +59,10 @@ def time_stock_module(arguments, history):
 
 
 def time_snapshot(arguments, history):
-    from livestage.compute.numerics import activate_profile
     from livestage.forecasting.evaluation import load_forecaster
     from livestage.forecasting.forecast import iterate_forecasts
     from livestage.forecasting.series import Series
 
-    activate_profile(len(os.sched_getaffinity(0)))
     forecaster = load_forecaster(arguments.snapshot, None, arguments.variant)
     all_series = [Series("", np.arange(len(values)), values, None) for values in history]
     list(iterate_forecasts(forecaster, all_series[:256]))

@@ -2,6 +2,7 @@
 
 import contextvars
 import functools
+import os
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -31,6 +32,7 @@ from livestage.compute.state.counters import extrapolate_counters, find_counters
 from livestage.compute.state.initial_weights import resolve_build_version
 from livestage.compute.state.object_graph import Change, ObjectGraph
 from livestage.compute.state.optimizer import step_scheduler
+from livestage.executor.cores import count_usable_cores
 from livestage.forecasting.covariates import Covariates
 from livestage.forecasting.model import TrafficForecaster
 from livestage.forecasting.options import FORECASTER_MODEL
@@ -52,6 +54,7 @@ from livestage.protocol.job import JobConfig, MatmulPrecision
 from livestage.protocol.text import format_names
 from livestage.storage.snapshots import SnapshotReader
 
+_MIN_BYTES_PER_THREAD = 1 << 20
 _MIN_META_BUILD_BYTES = 64 << 20
 """PyTorch's first operator on the meta device imports its compiler, which takes 2 s and 76 MB."""
 _TRIAL_ROW_COUNT = 32
@@ -270,7 +273,8 @@ def load_forecaster(
     snapshot: Path, job_path: Path | None = None, matmul_precision: MatmulPrecision = "float32"
 ) -> Forecaster:
     """A `WindowModel` needs its job file. The built-in model's dimensions follow from the tensors' shapes."""
-    activate_profile(get_core_count())
+    useful_count = os.path.getsize(snapshot) // _MIN_BYTES_PER_THREAD if os.path.isfile(snapshot) else 0
+    activate_profile(max(get_core_count(), min(count_usable_cores(), useful_count)))
     forecaster = _load_float_forecaster(snapshot, job_path)
     if matmul_precision == "int8":
         forecaster.quantize_layers()
