@@ -94,7 +94,7 @@ def run_step(process: "subprocess.Popen[str]") -> Any:
 
 
 def describe_steps(rounds: list[list[Any]], index: int) -> str:
-    """Each part has its median, and in parentheses its median ratio to the first variant's in the same round."""
+    """Each part has its median, and its median ratio to the first variant's in the same round."""
     digest, pairs, parts = rounds[-1][index][0], [(item[index][1], item[0][1]) for item in rounds], []
     for key in pairs[0][0]:
         ratio = statistics.median(own[key] / first.get(key, math.nan) for own, first in pairs)
