@@ -42,6 +42,7 @@ def set_limits(monkeypatch, request):
     """Small sizes give the test files several chunks and copies of the observations."""
     if request.param == "small_sizes":
         monkeypatch.setattr(scanner, "MAX_BLOCK_BYTES", 50)
+        monkeypatch.setattr(scanner, "MIN_PREFETCH_BYTES", 0)
         monkeypatch.setattr(series_stream, "MIN_CHUNK_BYTES", 1500)
 
 

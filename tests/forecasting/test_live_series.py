@@ -64,7 +64,7 @@ def test_followed_series_have_the_history_of_a_whole_read_in_bounded_memory(tmp_
         wait_until(lambda: list(iterate_forecasts(ECHO_FORECASTER, live.iterate_series(OPTIONS))) == expected)  # noqa: B023
         assert [400 <= series.slot_count < 410 for series in live.iterate_series(OPTIONS)] == [True, True]
     with pytest.raises(InvalidInputError, match="start this command again"):
-        next(live.iterate_series(SimpleNamespace(context_length=401)))
+        next(live.iterate_series(SimpleNamespace(context_length=401, horizon=1)))
 
 
 def test_invalid_row_ends_the_refreshes(tmp_path):

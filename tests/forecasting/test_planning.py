@@ -283,7 +283,7 @@ def test_point_forecaster_with_its_own_quantiles_attribute_keeps_its_loss():
 
 
 def test_quantile_scores_equal_a_direct_computation():
-    options = WindowOptions(5, 1, 1, False, Planning(quantiles=(0.2, 0.9)))
+    options = WindowOptions(5, 1, 1, False, Planning(quantiles=(0.2, 0.9), backtest_count=0))
     values, offsets = np.random.default_rng(0).normal(size=500), np.array([-1.0, 0.25, 2.0])
     forecaster = SimpleNamespace(
         options=options, predict_values=lambda history, _: history[:, -1:, None] + offsets
@@ -306,6 +306,53 @@ def test_quantile_scores_equal_a_direct_computation():
     metrics = compute_window_metrics(torch.tensor(offsets).expand(101, 1, 3), batch, options.planning)
     means = [float(metrics[name][0] / metrics[name][1]) for name in ("mae", "pinball", "coverage")]
     assert means == pytest.approx([np.abs(changes - 0.25).mean(), pinball, coverage])
+
+
+def create_level_forecaster(horizon, offsets, **planning):
+    """Its forecast of each level is the last value plus that level's offset."""
+    return SimpleNamespace(
+        options=WindowOptions(5, horizon, 1, False, Planning(**planning)),
+        predict_values=lambda history, _: history[:, -1:, None] + np.tile(offsets, (horizon, 1)),
+    )
+
+
+@pytest.mark.parametrize(
+    ("last_values", "backtest_count", "expected"),
+    [
+        ([100] * 10, 1, [99, 101, 102]),
+        # The interval misses by 49, 19, 11 and less. The level 0.95 misses by up to 18.
+        ([50, 120, 112, 105, 104, 103, 102, 101, 100, 100], 1, [88, 112, 120]),
+        ([50, 120, 112, 105, 104, 103, 102, 101, 100, 100], 0, [99, 101, 102]),
+        ([50, 120, 112, 105, 104, 103, 102, 101, 100, 100], 2, [96, 104, 112]),
+        ([np.nan] * 8 + [130, 100], 1, [70, 130, 130]),
+        ([900] * 9 + [100], 1, [0, 900, 900]),
+    ],
+)
+def test_quantiles_are_widened_by_their_latest_misses(last_values, backtest_count, expected):
+    planning = {"quantiles": (0.1, 0.9, 0.95), "backtest_count": backtest_count}
+    forecaster, values = (
+        create_level_forecaster(10, [-1, 0, 1, 2], **planning),
+        np.r_[[100] * 50, last_values],
+    )
+    series = Series("a", np.flatnonzero(values > 0), values[values > 0], None)
+    rows = list(iterate_forecasts(forecaster, [series]))
+    assert [(row.value, row.quantiles) for row in rows] == [(100, expected)] * 10
+
+
+def test_interval_keeps_its_coverage_when_the_noise_grows_and_uses_no_later_value():
+    noise, scores = np.random.default_rng(0).normal(size=3000), []
+    series = Series("a", np.arange(3000), noise * np.where(np.arange(3000) < 1200, 1, 5), None)
+    for backtest_count in (0, 1):
+        planning = Planning(quantiles=(0.1, 0.9), backtest_count=backtest_count)
+        forecaster = SimpleNamespace(
+            options=WindowOptions(50, 100, 1, False, planning),
+            predict_values=lambda history, _: np.tile([-1.28, 0, 1.28], (len(history), 100, 1)),
+        )
+        scores.append(evaluate_forecaster(forecaster, [series], 0.5).mean)
+    assert scores[0].coverage < 0.25 and 0.77 < scores[1].coverage < 0.82
+    assert scores[1].pinball < scores[0].pinball and scores[1].model == scores[0].model
+    series.values[-100:] *= 100
+    assert evaluate_forecaster(forecaster, [series], 2900 / 3000).mean.coverage < 0.05
 
 
 def test_linear_baseline_learns_only_from_the_values_before_the_split():

@@ -13,8 +13,8 @@ from livestage.feed.stream import Stream
 from livestage.protocol.errors import InvalidInputError
 
 MIN_CHUNK_BYTES = 1 << 20
-MAX_CHUNK_RATIO = 0.25
-"""The observations are written again once the chunks exceed `MIN_CHUNK_BYTES` and this share of them."""
+MAX_CHUNK_RATIO = 1.0
+"""The observations are written again once the chunks exceed `MIN_CHUNK_BYTES` and this multiple of them."""
 CHUNK_OVERHEAD_BYTES = 1 << 12
 """Limits the number of small chunks that a restart adds."""
 
@@ -43,7 +43,7 @@ class SeriesStream(Stream):
         self._read_positions, parts = state.read_series()
         series = SeriesCursor() if cursor is None else decode_cursor(cursor, WindowsCursor, producer).series
         self.batcher.resume_stream(series, parts, schema)
-        # The chunks are few, since they have at most a share of the observations.
+        # The chunks are no larger than the observations.
         chunks = list(state.read_chunks())
         if self._options.should_discard_removed:
             chunks = self._discard_removed(chunks)

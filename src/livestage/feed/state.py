@@ -190,6 +190,8 @@ class FeedState(contextlib.AbstractContextManager["FeedState"]):
             resources.callback(database.close)
             database.execute("PRAGMA locking_mode = EXCLUSIVE")
             database.execute("PRAGMA journal_size_limit = 0")
+            # Some builds zero and journal every freed page, which triples the writes of `write_series`.
+            database.execute("PRAGMA secure_delete = FAST")
             database.execute("BEGIN EXCLUSIVE")
             (version,) = database.execute("PRAGMA user_version").fetchone()
             if not version:

@@ -21,6 +21,7 @@ from livestage.forecasting.options import FORECASTER_MODEL
 from livestage.forecasting.planning_options import load_forecaster_options
 from livestage.forecasting.series import FloatArray, Series
 from livestage.forecasting.series_keys import create_key
+from livestage.forecasting.series_store import list_distinct
 from livestage.forecasting.windows import (
     AnyWindowOptions,
     get_planning,
@@ -126,10 +127,9 @@ class WindowBatcher(SeriesBatcher):
         return [self._draw_batch(series.__getitem__, len(series), draw, train_fraction) for draw in draws]
 
     def resume_stream(self, cursor: SeriesCursor, state: Iterable[bytes], schema: Schema) -> None:
-        self.dataset, self._counts = (
-            SeriesDataset(schema, self.notices, MAX_RETAINED_OBSERVATIONS),
-            RowCounts(),
-        )
+        window_length = self._model_options.context_length + self._model_options.horizon
+        self.dataset = SeriesDataset(schema, self.notices, MAX_RETAINED_OBSERVATIONS, window_length)
+        self._counts = RowCounts()
         self._monitor, parts = IdMonitor(is_stream=True), iter(state)
         if (first_part := next(parts, None)) is not None:
             self._counts = msgspec.msgpack.decode(first_part, type=RowCounts)
@@ -193,7 +193,7 @@ class WindowBatcher(SeriesBatcher):
                 stop = min(start + MAX_RETAINED_OBSERVATIONS, len(bounds) - 1)
             part, start = slice(bounds[start], bounds[stop]), stop
             is_new = dataset.add_observations(observations.select(part))
-            counts.add_rows(rows.times[np.unique(row_indices[part][is_new])])
+            counts.add_rows(rows.times[list_distinct(row_indices[part][is_new])])
             yield from self._iterate_due_batches()
         if expired_count := dataset.store.expired_count - expired_count:
             self.notices.report_once(

@@ -23,10 +23,16 @@ MAX_PENDING_COUNT = 1 << 19
 
 
 class SeriesCollector:
-    def __init__(self, source: Source, notices: Notices, max_observation_count: int | None = None) -> None:
+    def __init__(
+        self,
+        source: Source,
+        notices: Notices,
+        max_observation_count: int | None = None,
+        min_observation_count: int = 0,
+    ) -> None:
         """With `max_observation_count`, the source is a stream, whose series retain that many."""
         self._source = source
-        self._dataset = SeriesDataset(source.schema, notices, max_observation_count)
+        self._dataset = SeriesDataset(source.schema, notices, max_observation_count, min_observation_count)
         self._dataset.omits_undecided_rows = False
         self._monitor = IdMonitor(is_stream=max_observation_count is not None)
         self._pending: list[Observations] = []

@@ -32,7 +32,7 @@ from livestage.forecasting.series import (
     create_grid,
 )
 from livestage.forecasting.series_keys import SeriesIndex, SeriesKey
-from livestage.forecasting.series_store import Mask, Observations, SeriesStore, create_points
+from livestage.forecasting.series_store import Mask, Observations, SeriesStore, create_points, list_distinct
 from livestage.forecasting.time_scales import SECONDS, TimeTable, count_trailing_slots, scale_unix_times
 from livestage.forecasting.trends import Sample
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
@@ -69,15 +69,26 @@ class StoredSummary(Struct, frozen=True):
 
 
 class SeriesDataset:
-    def __init__(self, schema: Schema, notices: Notices, max_observation_count: int | None = None) -> None:
-        """With `max_observation_count`, it is a stream's, whose series retain that many observations."""
+    def __init__(
+        self,
+        schema: Schema,
+        notices: Notices,
+        max_observation_count: int | None = None,
+        min_observation_count: int = 0,
+    ) -> None:
+        """With `max_observation_count`, it is a stream's, whose series retain that many observations.
+
+        Above `MAX_FULL_SERIES_COUNT` series they retain fewer, but at least `min_observation_count`.
+        """
         self._schema: Schema | None = None
         self.schema = schema
         self.index = SeriesIndex()
         self.store = SeriesStore(max_observation_count)
         self._gaps = SeriesStore(max_observation_count)
         self._max_observation_count = max_observation_count
+        self._min_observation_count = min_observation_count
         self._max_observation_count = max_observation_count
+        self._min_observation_count = min_observation_count
         self._is_stream = max_observation_count is not None
         self.omits_undecided_rows = self._is_stream
         """Whether recent rows that share a slot wait for later ones. Training on them cannot be undone."""
@@ -127,11 +138,12 @@ class SeriesDataset:
         """See `SeriesStore.add_observations`."""
         self.store.reserve_series(len(self.index.encoded_keys))
         if self._max_observation_count and (count := len(self.index.encoded_keys)) > MAX_FULL_SERIES_COUNT:
-            self.store.limit_count(self._max_observation_count * MAX_FULL_SERIES_COUNT // count)
-        changed = np.unique(observations.series_indices)
+            share = self._max_observation_count * MAX_FULL_SERIES_COUNT // count
+            self.store.limit_count(max(share, self._min_observation_count))
+        changed = list_distinct(observations.series_indices)
         short = changed[self.store.counts[changed] < MIN_OBSERVATION_COUNT]
         is_new = self.store.add_observations(observations)
-        for series_index in self._cache.keys() & set(changed.tolist()):
+        for series_index in changed[np.isin(changed, list(self._cache))].tolist():
             del self._cache[series_index]
         for series_index in short[self.store.counts[short] >= MIN_OBSERVATION_COUNT].tolist():
             if get_stated_role(key := self.index.get_key(series_index), self.schema) is not Role.IGNORE:

@@ -11,6 +11,7 @@ from livestage.client import Client
 from livestage.feed.model_updates import check_model_code
 from livestage.feed.notices import Notices
 from livestage.forecasting.batcher import WindowBatcher, create_batcher
+from livestage.forecasting.calibration import ModelInput
 from livestage.forecasting.forecast import (
     SeriesForecast,
     SeriesGroup,
@@ -18,7 +19,7 @@ from livestage.forecasting.forecast import (
     iterate_groups,
     list_columns,
 )
-from livestage.forecasting.series import Series
+from livestage.forecasting.series import FloatArray, Series
 from livestage.forecasting.windows import (
     AnyWindowOptions,
     build_history_batch,
@@ -57,17 +58,16 @@ class FleetForecaster:
         def build_batches(manifest: JobManifest) -> Iterator[dict[str, NDArray[Any]]]:
             if self._follow_update(manifest) or not groups:
                 groups[:] = iterate_groups(read_series(self.options), self.options)
-            return (_build_batch(group, self.options) for group in groups)
+            return (_build_batch(item, self.options) for group in groups for item in group.list_inputs())
 
         outputs, step = self._client.predict(
             build_batches, result_kind=ResultKind.FORECAST, **self._predict_options
         )
         forecasts: list[SeriesForecast] = []
-        for group, output in zip(groups, outputs, strict=True):
-            sizes = max(2, len(group.names)), self.options.horizon, get_planning(self.options).levels
-            check_forecast_shape(output, np.ndarray, *sizes)
-            predictions = restore_values(group.history, output[: len(group.names)])
-            forecasts += create_forecasts(group, predictions, self.options)
+        remaining = iter(outputs)
+        for group in groups:
+            values = [_restore_output(item, next(remaining), self.options) for item in group.list_inputs()]
+            forecasts += create_forecasts(group, values, self.options)
         return Refresh(step, int(time.time()), forecasts, list_columns(self.options))
 
     def _follow_update(self, manifest: JobManifest) -> bool:
@@ -82,11 +82,17 @@ class FleetForecaster:
         return is_changed
 
 
-def _build_batch(group: SeriesGroup, options: AnyWindowOptions) -> dict[str, NDArray[Any]]:
+def _build_batch(item: ModelInput, options: AnyWindowOptions) -> dict[str, NDArray[Any]]:
     """A model with `squeeze()` needs a second row."""
-    rows = [0, 0] if len(group.names) == 1 else slice(None)
-    covariates = None if group.covariates is None else group.covariates[rows]
-    return build_history_batch(group.history[rows], options, covariates)
+    rows = [0, 0] if len(item.history) == 1 else slice(None)
+    covariates = None if item.covariates is None else item.covariates[rows]
+    return build_history_batch(item.history[rows], options, covariates)
+
+
+def _restore_output(item: ModelInput, output: Any, options: AnyWindowOptions) -> FloatArray:
+    row_count = len(item.history)
+    check_forecast_shape(output, np.ndarray, max(2, row_count), options.horizon, get_planning(options).levels)
+    return restore_values(item.history, output[:row_count])
 
 
 def _load_window_options(manifest: JobManifest) -> AnyWindowOptions:

@@ -10,7 +10,8 @@ from typing import TYPE_CHECKING, NamedTuple
 import numpy as np
 
 from livestage.feed.notices import Notices
-from livestage.forecasting.covariates import Covariates, load_holidays
+from livestage.forecasting.calibration import Backtests, ModelInput, read_backtests, widen_quantiles
+from livestage.forecasting.covariates import load_holidays
 from livestage.forecasting.options import ForecasterOptions
 from livestage.forecasting.series import FloatArray, Series, TimeAxis
 from livestage.forecasting.time_scales import EPOCH, SECONDS_PER_DAY
@@ -39,13 +40,15 @@ class ForecastRow(NamedTuple):
 
 
 class SeriesGroup(NamedTuple):
-    """The series of one batch."""
+    """Series that share their batches."""
 
     names: list[str]
     axes: list[TimeAxis]
-    history: FloatArray
-    """[series, context_length], on the model's scale."""
-    covariates: Covariates | None
+    latest: ModelInput
+    backtests: Backtests
+
+    def list_inputs(self) -> list[ModelInput]:
+        return [self.latest, *self.backtests.inputs]
 
 
 class SeriesForecast(NamedTuple):
@@ -85,12 +88,12 @@ def iterate_groups(all_series: Iterable[Series], options: AnyWindowOptions) -> I
         omitted_names += [series.name for series in itertools.compress(group, ~is_complete)]
         if group := list(itertools.compress(group, is_complete)):
             has_group = True
-            yield SeriesGroup(
-                [series.name for series in group],
-                [series.axis for series in group],
+            latest = ModelInput(
                 values[is_complete, : options.context_length],
                 None if covariates is None else covariates[is_complete],
             )
+            backtests = read_backtests(list(itertools.compress(origins, is_complete)), options)
+            yield SeriesGroup([item.name for item in group], [item.axis for item in group], latest, backtests)
     lacked = f"numbers in known_columns {list(planning.known_columns)} for all {options.horizon} next slots"
     if omitted_names and not has_group:
         raise InvalidInputError(
@@ -112,9 +115,12 @@ def _report_expired_holidays(series: Series, slot: int, options: AnyWindowOption
 
 
 def create_forecasts(
-    group: SeriesGroup, predictions: FloatArray, options: AnyWindowOptions
+    group: SeriesGroup, outputs: Sequence[FloatArray], options: AnyWindowOptions
 ) -> Iterator[SeriesForecast]:
-    """`predictions` are on the scale of `group.history`."""
+    """`outputs` are the forecasts of `group.list_inputs()`, on the scale of their histories."""
+    predictions = widen_quantiles(
+        outputs, group.latest.history, group.backtests, get_planning(options).levels
+    )
     if options.log_scale:
         predictions = np.sign(predictions) * np.expm1(np.abs(predictions))
     times: dict[TimeAxis, list[str]] = {}
@@ -128,8 +134,8 @@ def create_forecasts(
 
 def iterate_forecasts(forecaster: "Forecaster", all_series: Iterable[Series]) -> Iterator[ForecastRow]:
     for group in iterate_groups(all_series, forecaster.options):
-        predictions = forecaster.predict_values(group.history, group.covariates)
-        for forecast in create_forecasts(group, predictions, forecaster.options):
+        outputs = [forecaster.predict_values(*item) for item in group.list_inputs()]
+        for forecast in create_forecasts(group, outputs, forecaster.options):
             yield from forecast.iterate_rows()
 
 

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from livestage.feed.notices import Notices
 from livestage.feed.source import Position, Source
 from livestage.forecasting.batcher import MAX_RETAINED_OBSERVATIONS
+from livestage.forecasting.calibration import count_history_slots
 from livestage.forecasting.collector import SeriesCollector
 from livestage.forecasting.forecast import SeriesForecast
 from livestage.forecasting.series import Series
@@ -25,8 +26,10 @@ STALE_REFRESH_COUNT = 2
 class LiveSeries:
     def __init__(self, source: Source, notices: Notices, options: AnyWindowOptions) -> None:
         self._source = source
-        self._slot_count = RETAINED_CONTEXT_COUNT * options.context_length
-        self._collector = SeriesCollector(source, notices, max(MAX_RETAINED_OBSERVATIONS, self._slot_count))
+        self._slot_count = RETAINED_CONTEXT_COUNT * count_history_slots(options)
+        self._collector = SeriesCollector(
+            source, notices, max(MAX_RETAINED_OBSERVATIONS, self._slot_count), count_history_slots(options)
+        )
         self._lock = threading.Lock()
         self._caught_up = threading.Event()
         self._error: Exception | None = None
@@ -37,10 +40,10 @@ class LiveSeries:
         self._caught_up.wait()
         if self._error is not None:
             raise InvalidInputError(str(self._error)) from self._error
-        if options.context_length > self._slot_count:
+        if (slot_count := count_history_slots(options)) > self._slot_count:
             raise InvalidInputError(
-                f"an update has raised context_length to {options.context_length}, but the series retain "
-                f"{self._slot_count} values; start this command again"
+                f"an update has raised context_length to {options.context_length}, and needs {slot_count} "
+                f"values, but the series retain {self._slot_count}; start this command again"
             )
         with self._lock:
             if not self._collector.has_trainable_series():

@@ -23,6 +23,8 @@ Text = Annotated[str, Meta(min_length=1)]
 
 class Planning(Struct, frozen=True, kw_only=True, omit_defaults=True):
     quantiles: Annotated[tuple[Quantile, ...], Meta(max_length=99)] = ()
+    backtest_count: Annotated[int, Meta(ge=0, le=32)] = 1
+    """The past horizons whose misses widen the quantiles. Each costs a forward pass."""
     calendar: tuple[CalendarFeature, ...] = ()
     time_zone: str = "UTC"
     """Of the calendar."""

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
+from livestage.forecasting.calibration import read_backtests, widen_quantiles
 from livestage.forecasting.evaluation import Forecaster
 from livestage.forecasting.planning_options import Planning
 from livestage.forecasting.series import FloatArray, IndexArray, Series
@@ -134,10 +135,16 @@ def _score_series(
     target_count = 0
     for start in range(0, len(origins), ORIGINS_PER_PASS):
         first_targets = origins[start : start + ORIGINS_PER_PASS] + 1
-        windows = read_windows([(series, slot) for slot in first_targets], options)
+        rows = [(series, slot) for slot in first_targets]
+        windows, backtests = read_windows(rows, options), read_backtests(rows, options)
         history, targets = np.hsplit(windows.values, [options.context_length])
         is_scored = (windows.is_observed & windows.is_known)[:, options.context_length :]
-        median, quantiles = split_forecast(forecaster.predict_values(history, windows.covariates), planning)
+        outputs = [
+            forecaster.predict_values(*item) for item in [(history, windows.covariates), *backtests.inputs]
+        ]
+        median, quantiles = split_forecast(
+            widen_quantiles(outputs, history, backtests, planning.levels), planning
+        )
         target_slots = first_targets[:, None] + np.arange(options.horizon)
         forecasts = {"model": median, "last_value": history[:, -1:]}
         forecasts |= {name: series.get_values(target_slots - lag)[0] for name, lag in lags.items()}

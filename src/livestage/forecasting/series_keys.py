@@ -171,9 +171,10 @@ def _select_cells(
         if schema.columns[name] in VALUE_ROLES:
             values = column.to_numpy()
             if len(row_indices := np.flatnonzero(np.isnan(values) != has_value)):
-                distinct, key_indices = np.unique(id_indices[row_indices], return_inverse=True)
+                is_used = np.bincount(id_indices[row_indices], minlength=len(ids.dictionary)) > 0
+                key_indices = (np.cumsum(is_used) - 1)[id_indices[row_indices]]
                 suffix = SeriesKey((), name, tuple(kinds)).encode()
-                keys = pc.binary_join_element_wise(ids.dictionary.take(distinct), suffix, "").to_pylist()
+                keys = pc.binary_join_element_wise(ids.dictionary.filter(is_used), suffix, "").to_pylist()
                 yield name, values[row_indices], row_indices, keys, key_indices
 
 

@@ -177,6 +177,12 @@ def _sort_observations(observations: Observations) -> IndexArray:
     return order
 
 
+def list_distinct(indices: IndexArray) -> IndexArray:
+    """`np.unique` hashes integers, which is slower than sorting them."""
+    indices = np.sort(indices)
+    return np.asarray(indices[np.diff(indices, prepend=-1) != 0])
+
+
 def create_points(times: FloatArray, values: FloatArray) -> PointArray:
     points = np.empty(len(times), np.complex128)
     points.real, points.imag = times, values

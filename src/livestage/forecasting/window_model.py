@@ -21,6 +21,7 @@ class WindowModel(PipelineModel):
     batch_rows = 32
     log_scale = False
     quantiles: Sequence[float] = ()
+    backtest_count = 1
     calendar: Sequence[str] = ()
     time_zone = "UTC"
     holidays_file: str | None = None

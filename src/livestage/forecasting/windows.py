@@ -100,13 +100,17 @@ def build_history_batch(
     return batch
 
 
+def compute_lower_bounds(history: FloatArray) -> FloatArray:
+    return np.where(history.min(axis=1, keepdims=True) < 0, -np.inf, 0.0)
+
+
 def restore_values(history: FloatArray, normalized: NDArray[Any]) -> FloatArray:
     """Return the forecast on the scale of `history`. It is negative only if its row has a negative value.
 
     Quantiles are sorted, so that those of no model cross.
     """
     offset, scale = compute_normalization(history)
-    lower_bound = np.where(history.min(axis=1, keepdims=True) < 0, -np.inf, 0.0)
+    lower_bound = compute_lower_bounds(history)
     if normalized.ndim == 3:
         normalized = np.sort(normalized)
         offset, scale, lower_bound = offset[..., None], scale[..., None], lower_bound[..., None]

@@ -96,7 +96,10 @@ def parse_numbers(
         is_absent = mark_missing(cells, missing_cells)
         is_plain = is_plain & ~is_absent
     values, units = np.full(len(cells), np.nan), None
-    values[is_plain] = to_numpy(pc.replace_substring(cells.filter(is_plain), ",", ".").cast(pa.float64()))
+    plain = cells if is_plain.all() else cells.filter(is_plain)
+    values[is_plain] = to_numpy(
+        (pc.replace_substring(plain, ",", ".") if mark == "," else plain).cast(pa.float64())
+    )
     if (is_other := ~(is_plain | is_absent)).any():
         encoded = cells.filter(is_other).dictionary_encode()
         results = [_parse_quantity(cell, decimal, delimiter) for cell in encoded.dictionary.to_pylist()]

@@ -81,7 +81,7 @@ class TextDecoder:
             ) from error
         start = int(self._is_after_return and text.startswith("\n"))
         self._is_after_return = text.endswith("\r") if text else self._is_after_return
-        return text[start:].replace("\r\n", "\n").replace("\r", "\n")
+        return text[start:].replace("\r\n", "\n").replace("\r", "\n") if "\r" in text else text[start:]
 
 
 def to_numpy(array: pa.Array) -> NDArray[Any]:
@@ -104,7 +104,10 @@ def split_records(source_name: str, text: str, delimiter: str, first_line: int =
     else:
         rows, line_indices, texts = pc.split_pattern(lines, delimiter), np.arange(len(lines) + 1), lines
     rest = "\n".join([*lines[line_indices[-1] :].to_pylist(), text[end:]])
-    is_long = np.append(to_numpy(pc.utf8_length(texts)), len(rest)) > MAX_RECORD_CHARACTERS
+    lengths = to_numpy(pc.binary_length(texts))
+    if lengths.max(initial=0) > MAX_RECORD_CHARACTERS:
+        lengths = to_numpy(pc.utf8_length(texts))
+    is_long = np.append(lengths, len(rest)) > MAX_RECORD_CHARACTERS
     if is_long.any():
         raise _create_length_error(source_name, first_line + line_indices[is_long.argmax()])
     offsets = to_numpy(rows.offsets).astype(np.int64)

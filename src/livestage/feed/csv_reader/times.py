@@ -69,7 +69,9 @@ def mark_placeholders(cells: pa.Array, times: FloatArray, layout: Layout) -> Mas
     if layout.time_formats == (INDEX_FORMAT,):
         return np.zeros(len(cells), bool)
     is_outside = (times < UNIX_TIME_RANGE[0]) | (times >= UNIX_TIME_RANGE[1])
-    return match_cells(cells, PLACEHOLDER) | (is_outside & bool(layout.has_recent_times))
+    encoded = cells.dictionary_encode()
+    is_placeholder: Mask = match_cells(encoded.dictionary, PLACEHOLDER)[to_numpy(encoded.indices)]
+    return is_placeholder | (is_outside & bool(layout.has_recent_times))
 
 
 def explain_invalid_time(cell: str, notation: TimeNotation) -> SchemaError:

@@ -322,7 +322,7 @@ class Scan:
     def _iterate_chunks(self, name: str, item: _OpenScanner, start: Position) -> Iterator[Chunk]:
         file, scanner, options = self.files[name], item.scanner, self._source.options
         if item.signature != file.signature:
-            yield from scanner.iterate_chunks(file, should_sync=options.is_stream)
+            yield from scanner.prefetch_chunks(file, should_sync=options.is_stream)
         if not scanner.has_partial_line():
             yield from scanner.scan_last_line() if is_compressed(name) or not options.should_follow else ()
         elif scanner.position.offset + 1 == start.offset or self._is_last_line_complete(name):

@@ -6,6 +6,7 @@ cursors: a change of `list_row_values` or of the hash needs a migration.
 
 import re
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import numpy as np
@@ -22,6 +23,8 @@ from livestage.feed.source import Chunk, Position, create_empty_chunk
 MAX_BLOCK_BYTES = 1 << 20
 FIRST_BLOCK_BYTES = 1 << 14
 """Blocks grow from this size, since identifying a new file needs only its first rows."""
+MIN_PREFETCH_BYTES = 1 << 18
+"""Smaller blocks do not repay a thread."""
 TAIL_BYTES = 4096
 """Each read repeats this much, to notice a file that was rewritten since the last one."""
 
@@ -119,6 +122,21 @@ class FileScanner(RowScanner):
                 # Seeking backward would decompress a file from its start.
                 repeated = self._tail if is_plain else b""
                 yield from self.scan_bytes(data)
+
+    def prefetch_chunks(self, file: ListedFile, should_sync: bool) -> Iterator[Chunk]:
+        """Like `iterate_chunks`, but a thread scans the next block while the caller uses a chunk.
+
+        Until the end, only `first_digest` and `head` are valid. Discard the scanner after an early exit.
+        """
+        start_offset, chunks = self._offset, self.iterate_chunks(file, should_sync)
+        for chunk in chunks:
+            yield chunk
+            if self.head.offset and self._offset - start_offset >= MIN_PREFETCH_BYTES:
+                with ThreadPoolExecutor(1, "prefetch") as pool:
+                    future = pool.submit(next, chunks, None)
+                    while (item := future.result()) is not None:
+                        future = pool.submit(next, chunks, None)
+                        yield item
 
     def scan_last_line(self) -> list[Chunk]:
         self.has_ended = self._is_last_line_invalid = True

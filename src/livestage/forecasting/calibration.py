@@ -1,0 +1,82 @@
+"""Widens a series' quantiles by what they missed in its latest horizons.
+
+A model's own quantiles are too narrow once the traffic differs from what it was trained on. The margins are
+those of conformalized quantile regression (Romano, Patterson and Candès, 2019), and are never negative.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from livestage.forecasting.covariates import Covariates
+from livestage.forecasting.planning_options import MEDIAN
+from livestage.forecasting.series import FloatArray, Series
+from livestage.forecasting.windows import (
+    MIN_OBSERVATION_COUNT,
+    AnyWindowOptions,
+    compute_lower_bounds,
+    get_planning,
+    read_windows,
+)
+
+
+class ModelInput(NamedTuple):
+    history: FloatArray
+    """[rows, context_length], on the model's scale."""
+    covariates: Covariates | None
+
+
+class Backtests(NamedTuple):
+    """Forecasts from one, two and more horizons before each row's origin."""
+
+    inputs: list[ModelInput]
+    targets: FloatArray
+    """[rows, backtests x horizon]. NaN if the target does not count."""
+
+
+def count_backtests(options: AnyWindowOptions) -> int:
+    return planning.backtest_count if (planning := get_planning(options)).quantiles else 0
+
+
+def count_history_slots(options: AnyWindowOptions) -> int:
+    """Return how many of a series' last slots its forecast uses."""
+    return options.context_length + count_backtests(options) * options.horizon
+
+
+def read_backtests(origins: Sequence[tuple[Series, int]], options: AnyWindowOptions) -> Backtests:
+    """See `read_windows`. A forecast from the start of a series has too little history to count."""
+    inputs, parts = [], [np.zeros((len(origins), 0))]
+    for count in range(1, 1 + count_backtests(options)):
+        earlier = [(series, slot - count * options.horizon) for series, slot in origins]
+        values, is_observed, is_known, covariates = read_windows(earlier, options)
+        has_history = np.array([[slot >= MIN_OBSERVATION_COUNT] for _, slot in earlier])
+        inputs.append(ModelInput(values[:, : options.context_length], covariates))
+        parts.append(
+            np.where(is_observed & is_known & has_history, values, np.nan)[:, options.context_length :]
+        )
+    return Backtests(inputs, np.hstack(parts))
+
+
+def widen_quantiles(
+    forecasts: Sequence[FloatArray], history: FloatArray, backtests: Backtests, levels: Sequence[float]
+) -> FloatArray:
+    """`forecasts` are that of `history`, and then those of the `backtests`."""
+    if not backtests.inputs:
+        return forecasts[0]
+    signs = np.sign(np.array(levels) - MEDIAN)
+    misses = signs * (backtests.targets[..., None] - np.concatenate(forecasts[1:], axis=1))
+    margins = np.zeros((len(history), 1, len(levels)))
+    for index in np.flatnonzero(signs).tolist():
+        # Two levels such as 0.1 and 0.9 are one interval, with one margin.
+        indices = [index, *np.flatnonzero(np.isclose(levels, 1 - levels[index], rtol=0, atol=1e-12))]
+        coverage = 1 - len(indices) * min(levels[index], 1 - levels[index])
+        margins[:, 0, index] = _compute_margins(misses[..., indices].max(axis=2), coverage)
+    widened = np.sort(forecasts[0] + signs * margins)
+    return np.asarray(np.maximum(widened, compute_lower_bounds(history)[..., None]))
+
+
+def _compute_margins(misses: FloatArray, coverage: float) -> FloatArray:
+    """Return the smallest margin of each row that covers that share of its misses. NaN is sorted last."""
+    indices = np.ceil(coverage * np.count_nonzero(~np.isnan(misses), axis=1) - 1e-9).astype(np.int64) - 1
+    return np.asarray(np.fmax(np.sort(misses)[np.arange(len(misses)), np.maximum(indices, 0)], 0))
