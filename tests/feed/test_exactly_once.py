@@ -146,6 +146,7 @@ def seed(request, monkeypatch):
     generator = random.Random(request.param)
     monkeypatch.setattr(cursors, "RECENT_PARTITION_COUNT", generator.choice([1, 3, 16]))
     monkeypatch.setattr(scanner, "MAX_BLOCK_BYTES", generator.choice([200, 1 << 20]))
+    monkeypatch.setattr(scanner, "MIN_PREFETCH_BYTES", 0)
     monkeypatch.setattr(series_stream, "MIN_CHUNK_BYTES", generator.choice([0, 30_000]))
     # The operations change the size or the inode of a file, so its signature is always reliable.
     monkeypatch.setattr(scan, "TIMESTAMP_RESOLUTION_S", -1)

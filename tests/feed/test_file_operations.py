@@ -180,6 +180,7 @@ def interleave_accesses(monkeypatch, advance):
 def test_random_file_operations_feed_each_row_once(tmp_path, monkeypatch, seed, has_archives):
     generator = random.Random(seed)
     monkeypatch.setattr(scanner, "MAX_BLOCK_BYTES", generator.choice([50, 1 << 20]))
+    monkeypatch.setattr(scanner, "MIN_PREFETCH_BYTES", 0)
     monkeypatch.setattr(cursors, "RECENT_PARTITION_COUNT", generator.choice([1, 16]))
     monkeypatch.setattr(os, "fdatasync", lambda _: None)
     spool, cluster = Spool(tmp_path / "spool", generator), FakeCluster(0.02, seed)
