@@ -304,6 +304,9 @@ class SeriesDataset:
             if known_index is not None and self.store.counts[known_index]:
                 times, values = self._get_sample(known_index)
                 starts = np.flatnonzero(np.diff(times, prepend=-np.inf))
+                if len(starts) < len(times):
+                    message = f"known column {name!r} has several values for one time, whose mean is used"
+                    self._notices.report_once(f"series {series.name}: {message}", message)
                 times, values = (
                     times[starts],
                     np.add.reduceat(values, starts) / np.diff(starts, append=len(times)),
