@@ -13,6 +13,7 @@ from livestage.feed.notices import Notices
 from livestage.forecasting.calibration import Backtests, ModelInput, read_backtests, widen_quantiles
 from livestage.forecasting.covariates import load_holidays
 from livestage.forecasting.options import ForecasterOptions
+from livestage.forecasting.prefetch import prefetch_items
 from livestage.forecasting.series import FloatArray, Series, TimeAxis
 from livestage.forecasting.time_scales import EPOCH, SECONDS_PER_DAY
 from livestage.forecasting.windows import AnyWindowOptions, get_planning, read_windows, split_forecast
@@ -21,6 +22,7 @@ from livestage.protocol.errors import InvalidInputError
 if TYPE_CHECKING:
     from livestage.forecasting.evaluation import Forecaster
 
+MAX_PREFETCHED_GROUPS = 4
 MAX_BATCH_ROWS = 256
 MAX_BATCH_ACTIVATION_COUNT = 1 << 21
 """Enough tokens for efficient products. Larger batches would take longer to fill the fleet's pipeline."""
@@ -133,7 +135,8 @@ def create_forecasts(
 
 
 def iterate_forecasts(forecaster: "Forecaster", all_series: Iterable[Series]) -> Iterator[ForecastRow]:
-    for group in iterate_groups(all_series, forecaster.options):
+    groups = iterate_groups(all_series, forecaster.options)
+    for group in prefetch_items(groups, MAX_PREFETCHED_GROUPS):
         outputs = [forecaster.predict_values(*item) for item in group.list_inputs()]
         for forecast in create_forecasts(group, outputs, forecaster.options):
             yield from forecast.iterate_rows()
