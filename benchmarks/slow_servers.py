@@ -1,5 +1,6 @@
 """The reference job on uneven servers, in the simulator: step times, traffic and reactions.
 
+A step's service time starts at its submission or at the previous commit, whichever is later.
 Time is virtual, so a seed always gives the same figures. See journal/slow-servers.md.
 """
 
@@ -143,7 +144,7 @@ def measure_case(case: Case, seed: int) -> dict[str, float]:
             "second half s": settled_s,
             "slowest stage, medians": statistics.fmean(stage_times[first_step:]),
             "longest s": max(periods_s),
-            "latency s": statistics.median(simulation.service_times_s[first_step:]),
+            "service s": statistics.median(simulation.service_times_s[first_step:]),
             "gradient MB/holder/step": gradient_mb / holder_step_count,
             "copies/stage/10 min": counts["copies"]
             * 600

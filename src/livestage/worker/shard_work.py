@@ -64,8 +64,6 @@ class ShardWork:
         self._started_slices: set[int] = set()
         self._unloaded_slices: list[int] = []
         self._reductions: dict[int, Reduction] = {}
-        self._shard_call_count = 0
-        self._shard_calls_s = 0.0
         self.add_sums(sums)
 
     @property
@@ -85,14 +83,6 @@ class ShardWork:
             if not (self._outputs.has_update_delay or self._is_computed(shard)):
                 break
         return shards
-
-    def estimate_shard_s(self) -> float | None:
-        """Return the executor's time for one whole shard, however many it has computed."""
-        if not self._shard_call_count:
-            return None
-        spec = self._outputs.spec
-        call_count = 2 * spec.microbatch_count / spec.shard_count + self._slice_count
-        return self._shard_calls_s * call_count / self._shard_call_count
 
     def add_part(self, part: GradientPart, payload: Buffer) -> None:
         shard, slice_index = part
@@ -125,9 +115,6 @@ class ShardWork:
         )
 
     def handle_task(self, event: TaskFinished) -> None:
-        if isinstance(event.task, step_tasks.RunPass | step_tasks.ComputePiece):
-            self._shard_call_count += 1
-            self._shard_calls_s += event.duration_s
         match event.task:
             case step_tasks.RunPass(shard) as task:
                 self._shards[shard].passes.finish_pass(task, event.result)

@@ -98,8 +98,8 @@ class StepRun:
         """Return a time that is comparable between holders, whatever their shards."""
         if self.shards is None:
             return self.compute_s + sum(self._transfer_s)
-        shard_s = self.shards.estimate_shard_s()
-        return None if shard_s is None else shard_s + self.replay_s
+        speed, spec = self._context.speed_meter.estimate_speed(), self.spec
+        return None if speed is None else speed.estimate_step_s(spec.microbatch_count / spec.shard_count)
 
     def start_task(self, task: StepTask) -> None:
         task.step = self.step

@@ -270,7 +270,7 @@ class Membership:
         if roster.is_sharded or self._fleet.is_compute_bound(self._clock.step_time_s):
             can_exchange = now - self._exchange_time >= TIMEOUTS.trend_s
             self._exchange_time = now if can_exchange else self._exchange_time
-            arrange_slots(roster, can_exchange)
+            arrange_slots(roster, can_exchange and not self._context.job.has_auto_layout)
 
     def _can_place(self, now: float) -> bool:
         """Before the first commit, placement waits for more registrations, to have a choice of zones."""
