@@ -92,7 +92,7 @@ The bits depend on K, and never on who computes. One stage with K = 2:
    holders, some are also *checkers* of a second shard. A started step's assignment changes only to repair it.
 2. **Compute.** A holder runs its shards one at a time, from the parent version's buffers and attributes. Each shard has
    its own streams. The holder then computes the weight gradients slice by slice, and encodes them in `gradient_bits`.
-3. **Exchange.** A reducer pulls the K pieces of its slices, adds them in shard order and encodes the sum. Every holder
+3. **Exchange.** A reducer pulls the K pieces of its slices from their [first computation](slow-servers.md), adds them in shard order and encodes the sum. Every holder
    pulls the other sums. They carry the loss, the norm, and shard 0's buffers and attributes. Adam's update of a
    slice starts when its sum arrives, and is repeated if the gradient turns out to be clipped.
 4. **Vote.** A holder applies the sums and syncs them as the step record. Its vote also has the input and output digests
