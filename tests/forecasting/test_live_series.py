@@ -64,7 +64,7 @@ def test_followed_series_have_the_history_of_a_whole_read_in_bounded_memory(tmp_
         wait_until(lambda: list(iterate_forecasts(ECHO_FORECASTER, live.iterate_series(OPTIONS))) == expected)  # noqa: B023
         assert [400 <= series.slot_count < 410 for series in live.iterate_series(OPTIONS)] == [True, True]
     with pytest.raises(InvalidInputError, match="start this command again"):
-        next(live.iterate_series(SimpleNamespace(context_length=401)))
+        next(live.iterate_series(SimpleNamespace(context_length=401, horizon=1)))
 
 
 def test_invalid_row_ends_the_refreshes(tmp_path):
@@ -87,7 +87,7 @@ def test_series_do_not_depend_on_the_sizes_in_which_they_are_stored_and_moved(tm
     for index, slots in enumerate([range(100, 200), range(120), range(200, 300)]):
         append_rows(tmp_path / f"{index}.csv", [f"cell{n}" for n in range(20 + 5 * index)], slots, END_TIME)
     expected = list(iterate_forecasts(ECHO_FORECASTER, load_series(tmp_path)))
-    monkeypatch.setattr(collector, "MAX_PENDING_COUNT", 1)
+    monkeypatch.setattr(collector, "MAX_PENDING_CELLS", 1)
     monkeypatch.setattr(series_store, "MAX_MOVED_COUNT", 150)
     assert list(iterate_forecasts(ECHO_FORECASTER, load_series(tmp_path))) == expected
 
