@@ -144,7 +144,7 @@ WeightGradient::WeightGradient(const RowList& output_gradients, const RowList& i
       column_count((is_transposed ? output_gradients : inputs).column_count),
       a_(row_count, inputs.rows.size()),
       b_(column_count, inputs.rows.size()) {
-  a_.data = memory_.reserve<uint8_t>(a_.count_bytes() + b_.count_bytes());
+  a_.data = memory_.get_data();
   b_.data = a_.data + a_.count_bytes();
   pack_columns(output_gradients.rows, is_transposed ? UNSIGNED_OFFSET : 0, is_transposed ? b_ : a_,
                bias_gradient);

@@ -7,6 +7,7 @@
 
 #include "codec.h"
 #include "int8_packing.h"
+#include "reused_pages.h"
 
 namespace livestage {
 
@@ -48,7 +49,7 @@ class WeightGradient {
 
  private:
   PackedMatrix a_, b_;
-  ScratchBuffer memory_;
+  const ReusedPages memory_{a_.count_bytes() + b_.count_bytes()};
 };
 
 }  // namespace livestage
