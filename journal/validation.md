@@ -2,6 +2,8 @@
 
 **Problem.** A point of a validation curve needed an export: 8 GB of weights for the reference job, and a machine that holds them.
 
+[Forecasts from the running fleet](fleet-inference.md) later replaced the relay, the single holder and the idle priority.
+
 | Option | Outcome |
 |---|---|
 | Evaluation passes in the training executor | Not built. `eval()` and caches change tracked attributes, a hang would stop a holder, and the step would wait |
