@@ -12,9 +12,9 @@ from torch.utils.checkpoint import checkpoint
 
 from livestage.cli.main import main
 from livestage.compute.numerics import _native, activate_profile
-from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.step import passes
 from livestage.compute.step.gradients import StageGradients
+from livestage.compute.step.linear import DeferredLinear
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.config_files import save_config
 from tests.compute.models import Regressor, create_batch, create_job
@@ -159,13 +159,13 @@ def test_gradients_approximate_those_of_float32(kind):
 )
 def test_products_are_recognized_by_their_operator(monkeypatch, kind, int8_names, precision, tolerance):
     pipeline, used_ids = create_pipeline(kind, precision=precision), set()
-    quantize_weight = QuantizedWeights.quantize_weight
+    quantize_weight = DeferredLinear.quantize_weight
 
-    def record_weight(cache, weight):
-        used_ids.add(id(weight))
-        return quantize_weight(cache, weight)
+    def record_weight(layer, cache):
+        used_ids.add(id(layer.weight))
+        return quantize_weight(layer, cache)
 
-    monkeypatch.setattr(QuantizedWeights, "quantize_weight", record_weight)
+    monkeypatch.setattr(DeferredLinear, "quantize_weight", record_weight)
     actual = compute_gradients(pipeline)
     (variant,) = (item for item in pipeline.executors[1].module.modules() if isinstance(item, Variant))
     names = {name.partition(".")[0] for name, item in variant.named_parameters() if id(item) in used_ids}

@@ -164,3 +164,13 @@ def test_mismatched_operands_are_refused() -> None:
         QuantizedWeight(20, 40).compute_output(gradients, None)
     with pytest.raises(ValueError, match="inputs has 4 rows and output_gradients has 5"):
         compute_parameter_gradients([gradients], [inputs[:4]], weight, accumulate=False)
+
+
+@pytest.mark.parametrize("shape", [(33, 70), (64, 16), (200, 1101)])
+def test_transposed_weight_gives_the_same_products(shape):
+    weight, expected, actual = torch.randn(shape), QuantizedWeight(*shape), QuantizedWeight(*shape)
+    expected.quantize_stale_rows(weight)
+    actual.quantize_stale_columns(weight.T.contiguous())
+    input, gradient = torch.randn(5, shape[1]), torch.randn(5, shape[0])
+    assert torch.equal(actual.compute_output(input, None), expected.compute_output(input, None))
+    assert torch.equal(actual.compute_input_gradient(gradient), expected.compute_input_gradient(gradient))

@@ -51,7 +51,8 @@ def count_operations(
             executor.begin_shard(0, example.batch)
         if precision == "int8":
             executor.forward(0, activation)
-            weights = list(executor.built.state.quantized_weights.entries)
+            cache = executor.built.state.quantized_weights
+            weights = [*cache.entries, *cache.transposed_entries]
         else:
             with counter:
                 executor.forward(0, activation)

@@ -123,6 +123,11 @@ def pack_quantized_weight(
 ) -> None:
     """After `quantize_int8_weight`, this gives the result of `pack_int8_weight`."""
 
+def pack_transposed_int8_weight(
+    shape: tuple[int, int], packed: NDArray[np.uint8], values: _Floats, /
+) -> None:
+    """Quantize the weight `values.T`."""
+
 def compute_int8_product(
     shape: tuple[int, int],
     packed: NDArray[np.uint8],

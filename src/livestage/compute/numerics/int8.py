@@ -38,27 +38,32 @@ class QuantizedWeight:
             _native.pack_int8_weight(self._shape, self._packed, _read_array(weight))
             self.is_stale = False
 
+    def quantize_stale_columns(self, transpose: torch.Tensor) -> None:
+        """Like `quantize_stale_rows` on `transpose.T`."""
+        if self.is_stale:
+            _native.pack_transposed_int8_weight(self._shape, self._packed, _read_array(transpose))
+            self.is_stale = False
+
     def pack_stale_rows(self, integers: torch.Tensor, scales: torch.Tensor) -> None:
         """Like `quantize_stale_rows`, from the results of `_native.quantize_int8_weight`."""
         if self.is_stale:
             _native.pack_quantized_weight(self._shape, self._packed, integers.numpy(), scales.numpy())
             self.is_stale = False
 
-    def compute_output(
-        self, input: torch.Tensor, bias: torch.Tensor | None, is_transposed: bool = False
-    ) -> torch.Tensor:
-        """Return `input @ weight.T + bias` or, with `is_transposed`, `input @ weight + bias`."""
-        output = input.new_empty((*input.shape[:-1], self._shape[is_transposed]))
-        bias_array = _NO_BIAS if bias is None else _read_array(bias)
-        _native.compute_int8_product(
-            self._shape, self._packed, is_transposed, _read_array(input), bias_array, output.numpy()
-        )
-        return output
+    def compute_output(self, input: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
+        """Return `input @ weight.T + bias`."""
+        return self._multiply(input, False, _NO_BIAS if bias is None else _read_array(bias))
 
-    def compute_input_gradient(
-        self, output_gradient: torch.Tensor, is_transposed: bool = False
-    ) -> torch.Tensor:
-        return self.compute_output(output_gradient, None, not is_transposed)
+    def compute_input_gradient(self, output_gradient: torch.Tensor) -> torch.Tensor:
+        """Return `output_gradient @ weight`."""
+        return self._multiply(output_gradient, True, _NO_BIAS)
+
+    def _multiply(self, rows: torch.Tensor, is_transposed: bool, bias: NDArray[np.float32]) -> torch.Tensor:
+        result = rows.new_empty((*rows.shape[:-1], self._shape[is_transposed]))
+        _native.compute_int8_product(
+            self._shape, self._packed, is_transposed, _read_array(rows), bias, result.numpy()
+        )
+        return result
 
 
 class WeightGradient:

@@ -12,6 +12,8 @@ class QuantizedWeights:
 
     def __init__(self) -> None:
         self.entries: dict[nn.Parameter, QuantizedWeight] = {}
+        self.transposed_entries: dict[nn.Parameter, QuantizedWeight] = {}
+        """Those of weights with a column for each output feature. No update writes them."""
         self._image_addresses: dict[nn.Parameter, int] = {}
         self._written: set[nn.Parameter] = set()
         """The parameters whose entries hold values that model code wrote, and not the image's."""
@@ -31,6 +33,10 @@ class QuantizedWeights:
         self._written.clear()
         for parameter, entry in self.entries.items():
             entry.quantize_stale_rows(parameter)
+        for parameter, entry in self.transposed_entries.items():
+            entry.invalidate_rows()
+            if parameter in self._image_addresses:
+                entry.quantize_stale_columns(parameter)
 
     def bind_received_parameter(self, parameter: nn.Parameter) -> None:
         """`parameter` has new values from another stage, which stay constant during the passes."""
@@ -46,12 +52,26 @@ class QuantizedWeights:
     def quantize_weight(self, parameter: nn.Parameter) -> QuantizedWeight:
         """Return the int8 form of the current values of `parameter`."""
         entry = self.reserve_entry(parameter)
+        self._invalidate_written(parameter)
+        entry.quantize_stale_rows(parameter)
+        return entry
+
+    def quantize_transpose(self, parameter: nn.Parameter) -> QuantizedWeight:
+        """Like `quantize_weight` for `parameter.T`."""
+        if parameter not in self.transposed_entries:
+            self.transposed_entries[parameter] = QuantizedWeight(*reversed(parameter.shape))
+        self._invalidate_written(parameter)
+        self.transposed_entries[parameter].quantize_stale_columns(parameter)
+        return self.transposed_entries[parameter]
+
+    def _invalidate_written(self, parameter: nn.Parameter) -> None:
         if parameter.data_ptr() != self._image_addresses.get(parameter):
             # Only an image is immutable. A write through `parameter.data` changes no version counter.
             self._written.add(parameter)
-            entry.invalidate_rows()
         elif parameter in self._written:
             self._written.remove(parameter)
-            entry.invalidate_rows()
-        entry.quantize_stale_rows(parameter)
-        return entry
+        else:
+            return
+        for entries in self.entries, self.transposed_entries:
+            if parameter in entries:
+                entries[parameter].invalidate_rows()

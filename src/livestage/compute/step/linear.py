@@ -9,7 +9,7 @@ import torch
 from torch import nn
 
 from livestage.compute.numerics import multiply_matrices
-from livestage.compute.numerics.int8 import WeightGradient, compute_parameter_gradients
+from livestage.compute.numerics.int8 import QuantizedWeight, WeightGradient, compute_parameter_gradients
 from livestage.compute.state.quantized_weights import QuantizedWeights
 from livestage.compute.step.losses import MIN_FREED_BYTES
 from livestage.storage.files import allocate_buffer
@@ -63,6 +63,10 @@ class DeferredLinear:
     def quantized_weights(self) -> QuantizedWeights | None:
         """`None` if this layer's products are float32."""
         return self.mode.quantized_weights if min(self.weight.shape) >= MIN_INT8_FEATURE_COUNT else None
+
+    def quantize_weight(self, cache: QuantizedWeights) -> QuantizedWeight:
+        """Each output feature gets a scale, because trained weights have outliers in a few of them."""
+        return (cache.quantize_transpose if self.is_transposed else cache.quantize_weight)(self.weight)
 
     def supports_input(self, input: torch.Tensor) -> bool:
         weight, bias = self.weight, self.bias
@@ -161,7 +165,7 @@ class _LinearFunction(torch.autograd.Function):
         # For an input of another shape, `linear` raises PyTorch's own error.
         input_count = weight.shape[not layer.is_transposed]
         if (cache := layer.quantized_weights) is not None and input.shape[-1:] == (input_count,):
-            return cache.quantize_weight(layer.weight).compute_output(input, bias, layer.is_transposed)
+            return layer.quantize_weight(cache).compute_output(input, bias)
         output = layer.multiply_in_float32(
             nn.functional.linear, input, layer.transpose_if_needed(weight), bias
         )
@@ -178,9 +182,7 @@ class _LinearFunction(torch.autograd.Function):
             and layer.mode.is_deferring
             and not torch.is_grad_enabled()
         ):
-            input_gradient = cache.quantize_weight(layer.weight).compute_input_gradient(
-                gradient, layer.is_transposed
-            )
+            input_gradient = layer.quantize_weight(cache).compute_input_gradient(gradient)
         else:  # Model code may differentiate or batch a backward pass that it starts.
             input_gradient = layer.multiply_in_float32(gradient.matmul, layer.transpose_if_needed(weight))
         if layer.allows_frozen_weight and not context.needs_input_grad[1]:

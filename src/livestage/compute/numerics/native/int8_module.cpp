@@ -25,6 +25,7 @@ PyObject* count_weight_bytes(PyObject*, PyObject* arguments) {
   return PyLong_FromLongLong(PackedWeight(shape.output_count, shape.input_count).count_bytes());
 }
 
+template <bool IsTransposed>
 PyObject* pack_weight(PyObject*, PyObject* arguments) {
   WeightShape shape;
   Buffer packed, values;
@@ -33,6 +34,7 @@ PyObject* pack_weight(PyObject*, PyObject* arguments) {
   if (!bind_weight(packed, weight) || !values.check_shape("values", shape.output_count, shape.input_count))
     return nullptr;
   return run_without_gil([&] {
+    if (IsTransposed) return pack_transposed_weight(values.get_floats(), weight);
     run_ranges(weight.matrix.panel_count, 1, [&](int64_t start, int64_t stop) {
       for (int64_t panel = start; panel < stop; ++panel) {
         pack_weight_panel(values.get_floats() + panel * PANEL_ROWS * shape.input_count, panel, weight);
@@ -141,7 +143,8 @@ PyObject* encode_weight_gradient(PyObject*, PyObject* arguments) {
 
 PyMethodDef int8_methods[] = {
     {"count_int8_weight_bytes", count_weight_bytes, METH_VARARGS, nullptr},
-    {"pack_int8_weight", pack_weight, METH_VARARGS, nullptr},
+    {"pack_int8_weight", pack_weight<false>, METH_VARARGS, nullptr},
+    {"pack_transposed_int8_weight", pack_weight<true>, METH_VARARGS, nullptr},
     {"compute_int8_product", compute_product, METH_VARARGS, nullptr},
     {"pack_int8_weight_gradient", pack_weight_gradient, METH_VARARGS, nullptr},
     {"write_int8_weight_gradient", write_weight_gradient, METH_VARARGS, nullptr},

@@ -179,6 +179,28 @@ void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& t
              panel, target);
 }
 
+void pack_transposed_weight(const float* values, const PackedWeight& target) {
+  constexpr int64_t HEIGHT = 4 * PANEL_ROWS;  // A task reads so many adjacent values from each page.
+  const int64_t row_count = target.matrix.row_count, depth = target.matrix.depth;
+  run_ranges(divide_up(row_count, HEIGHT), 1, [&](int64_t start, int64_t stop) {
+    thread_local ScratchBuffer buffer;
+    float* rows = buffer.reserve<float>(HEIGHT * depth);
+    for (int64_t top = start * HEIGHT; top < stop * HEIGHT; top += HEIGHT) {
+      const int64_t height = std::min(HEIGHT, row_count - top);
+      for (int64_t k = 0; k < depth; k += PANEL_ROWS) {
+        for (int64_t later = k + PANEL_ROWS; later < std::min(depth, k + 2 * PANEL_ROWS); ++later) {
+          for (int64_t i = 0; i < height; i += PANEL_ROWS)
+            __builtin_prefetch(values + later * row_count + top + i);
+        }
+        get_selected_form().float32.transpose(values + k * row_count + top, row_count, rows + k, depth,
+                                              std::min(PANEL_ROWS, depth - k), height);
+      }
+      for (int64_t i = 0; i < height; i += PANEL_ROWS)
+        pack_weight_panel(rows + i * depth, (top + i) / PANEL_ROWS, target);
+    }
+  });
+}
+
 void quantize_weight_rows(const float* values, int64_t row_count, int64_t depth, uint8_t* integers,
                           float* scales) {
   for (int64_t i = 0; i < row_count; ++i) {

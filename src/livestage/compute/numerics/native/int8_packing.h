@@ -60,6 +60,9 @@ struct PackedWeight {
 // Quantizes one panel of a weight. `values` has the rows of that panel.
 void pack_weight_panel(const float* values, int64_t panel, const PackedWeight& target);
 
+// Quantizes a whole weight on the thread pool. `values` is its transpose.
+void pack_transposed_weight(const float* values, const PackedWeight& target);
+
 // The two halves of `pack_weight_panel`. `integers` has contiguous rows, with UNSIGNED_OFFSET added.
 void quantize_weight_rows(const float* values, int64_t row_count, int64_t depth, uint8_t* integers,
                           float* scales);
