@@ -69,3 +69,61 @@ The new timing made `test_saturated_links` fail, and 9 of 40 seeds already faile
 and probe timeouts duplicated streams, from which the job did not recover. Not marking holders in step 1 left 11 of 40 seeds. Keeping a marked source
 that still delivers left 10 of the 15 worst. Neither marking nor switching on probes in step 1, while measuring the answers' delays, left none
 of those 15, and none of 40 new seeds.
+
+## Work that follows change
+
+**Problem.** At 240 synthetic holders the leader needed 0.37 to 0.49 cores. Of its samples in callbacks, 45% were in reading heartbeats, a quarter in ticks, and 6 to 8% each in views
+and membership passes. With a fifth of a core it committed nothing, because its lease waited in the same queue as the heartbeats.
+
+| Change | What it does |
+|---|---|
+| View deltas | A stage's members share one encoded delta of the changed fields: 316 bytes instead of 859 in a simulated job with ten holders a stage and short names. It is generic, so a new field needs no code. A worker that missed one says so, since fast steps would otherwise postpone the repeat forever |
+| Scheduled reads | Workers' sockets have their own `epoll`, read in rounds up to 10 ms apart and in turns of 2 ms. The age of the unread data extends every worker's timeout |
+| Repeated messages | An equal envelope is not decoded again, and an equal heartbeat counts only for liveness for up to 0.5 s. Ignoring it is a message loss, which the protocol allows |
+| Reviews | The per-tick work over all workers runs after a change of liveness, of the membership or of a reported fault, and otherwise every 2 ms for each worker, up to 0.5 s. A field that the list forgets is thus late, and never stale. Steady passes are 10 ms for each worker apart, up to 5 s |
+| Membership delta | One more key, folded into the base when it exceeds the square root of its size. Its effect on time was not measured |
+| Heartbeats every 0.2 s above 120 holders | Was above 320. A crash is marked after 0.25 s on average instead of 0.2 s |
+
+`benchmarks/leader_load.py --stages 24`, alternating, on four virtual cores of a host with a load average of 70 to 85 on 32. Other processes took
+about half of those cores, so the overheads are mostly waiting for a CPU.
+
+| Version | The leader's cores | A follower's | Median overhead | The longest | With a crash of the leader |
+|---|---|---|---|---|---|
+| Before | 0.43, 0.28, 0.27 | 0.08, 0.05, 0.05 | 0.38, 0.18, 0.19 | 0.64, 0.47, 0.27 | 1.47, 0.98, 0.99 |
+| All changes | 0.26, 0.21, 0.18 | 0.10, 0.08, 0.07 | 0.27, 0.21, 0.13 | 0.35, 0.23, 0.24 | 1.23, 1.23, 1.03 |
+
+One run each, in sequence: 0.37 cores before, 0.32 with the first three changes, 0.26 with the reviews and the membership delta, and 0.21 with the longer heartbeat interval.
+**Followers became dearer,** by about 0.025 cores. The scheduler's own frames are 15% of a follower's profile, and it has too few messages for batches.
+
+**Overload.** With 0 to 4 busy loops on each coordinator's core, 240 workers committed every 2.0, 2.0, 2.03, 2.08 and 2.53 s, in one term. In the last phase the
+leader got 0.09 cores, not a fifth, because of the host's other load.
+
+**Missed.** The targets were 0.1 cores at 240 workers, and 0.2 s of overhead on half a core at 2,000. In one run at 2,000, on the same four cores as its three mock processes,
+the leader got 0.58 cores and fell behind, with a median overhead of 11.9 s. No quiet machine was available.
+What stands in the way is the cost of one message in Python, with cold caches. A profile by CPU time (`ITIMER_PROF`) at 240 workers had:
+
+| Part | Share |
+|---|---|
+| `recv`, TLS, framing and dispatch, about 40 µs a message | 28% |
+| Handlers of heartbeats and votes | 14% |
+| The HTTP API, etcd's client and the event loop | 19% |
+| Applied transactions, mostly one `send` of about 55 µs for each view | 10% |
+| Ticks | 11% |
+| Each worker's periodic witness | 6% |
+| Other callbacks, such as drafts and disk completions | 12% |
+
+Halving that needs a native read loop, or holders that aggregate their stage's heartbeats and votes.
+
+**What failed.**
+
+- *A strict priority starved the workers.* Once a tick took longer than its interval, each loop iteration was one tick and 2 ms of reads, and at 960 workers step 1 never committed.
+  A turn now lasts as long as the other events did.
+- *Reading everything made each round longer than the last.* Workers repeat a vote twice a second, so a saturated leader had no commit for 50 s at 1,300 workers. Repeats within a turn are now skipped.
+- *Wrong guess:* I expected the views to matter most. They were 8% of the profile, and the `send` that remains is most of their cost.
+- *py-spy without pausing* charged 30 to 45% of the samples to the event loop itself, because short callbacks end before their stack is read.
+
+**Not built.** A thread that renews the lease would also keep a leader whose protocol loop hangs, and the simulator could not run it. One pass over 2,000 workers still blocks
+the loop, so the takeover timeout grows by 1 s for each 500 workers instead. A separate liveness message would save only the decoding, which the cache saves without any state on the wire.
+
+**Tests.** `test_view_deltas.py` compares every view of a worker with the leader's, under loss, duplication, reordering and restarts, with three mutations. Small fleets never skip
+a review, so 296 seeds also ran with the longest intervals forced, without a violation. `test_large_fleet_intervals.py` keeps four.
