@@ -95,11 +95,19 @@ about half of those cores, so the overheads are mostly waiting for a CPU.
 One run each, in sequence: 0.37 cores before, 0.32 with the first three changes, 0.26 with the reviews and the membership delta, and 0.21 with the longer heartbeat interval.
 **Followers became dearer,** by about 0.025 cores. The scheduler's own frames are 15% of a follower's profile, and it has too few messages for batches.
 
-**Overload.** With 0 to 4 busy loops on each coordinator's core, 240 workers committed every 2.0, 2.0, 2.03, 2.08 and 2.53 s, in one term. In the last phase the
-leader got 0.09 cores, not a fifth, because of the host's other load.
+**Overload.** 240 workers, with 0 to 4 busy loops on each coordinator's core. The three etcd members and all workers shared one further core, and the host's other load
+kept the leader below its nominal share, which is a fifth of a core at the end.
+
+| Run | Mean commit interval in s, for a batch every 2 s | The leader's cores | Elections |
+|---|---|---|---|
+| 1 | 2.00, 2.00, 2.03, 2.08, 2.53 | 0.23, 0.19, 0.14, 0.10, 0.09 | None |
+| 2 | 2.01, 1.99, 2.90, 5.72, 15.94 | 0.22, 0.18, 0.13, 0.08, 0.05 | Two, at 0.08 cores |
+
+So below about a tenth of a core, leaders can still change. Whether the coordinators' CPU or the starved etcd caused those elections was not determined.
 
 **Missed.** The targets were 0.1 cores at 240 workers, and 0.2 s of overhead on half a core at 2,000. In one run at 2,000, on the same four cores as its three mock processes,
-the leader got 0.58 cores and fell behind, with a median overhead of 11.9 s. No quiet machine was available.
+the leader got 0.58 cores and fell behind, with a median overhead of 11.9 s. In another, with the workers on one saturated core, it used 0.93 cores and committed all 15 due steps
+without an election, with 2.5 s of overhead. At 960 workers it needed 0.50 cores, with 0.44 s. No quiet machine was available.
 What stands in the way is the cost of one message in Python, with cold caches. A profile by CPU time (`ITIMER_PROF`) at 240 workers had:
 
 | Part | Share |
