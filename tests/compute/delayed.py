@@ -43,6 +43,8 @@ class Regressor(sharded.RowWeighted, models.Regressor):
         )
         if self.kind == "dropout":  # Its first stage accepts only one length.
             layers[0] = nn.Sequential(layers[0], nn.LayerNorm((5, width)))
+        if self.kind == "scheduled_buffer":
+            layers[0].register_buffer("temperature", torch.ones(()))
         if self.kind == "frozen":  # All of stage 0, and a part of stage 2.
             layers[0].requires_grad_(False)
             layers[4].requires_grad_(False)
@@ -50,6 +52,8 @@ class Regressor(sharded.RowWeighted, models.Regressor):
 
     def create_optimizer(self, module):
         optimizer = super().create_optimizer(module)
+        if self.kind == "scheduled_buffer":
+            self.temperatures = list(module.buffers())
         if self.kind == "stored_optimizer":
             self.stored_optimizer = optimizer
         return optimizer
@@ -57,6 +61,15 @@ class Regressor(sharded.RowWeighted, models.Regressor):
     def create_scheduler(self, optimizer):
         if self.kind == "optimizer_in_schedule":
             return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 1 / (1 + len(optimizer.state)))
+        if self.kind == "scheduled_buffer":
+            temperatures = vars(self).pop("temperatures")
+
+            def anneal_temperatures(step):
+                for temperature in temperatures:
+                    temperature.fill_(1 / (1 + step))
+                return 1.0
+
+            return torch.optim.lr_scheduler.LambdaLR(optimizer, anneal_temperatures)
         return super().create_scheduler(optimizer)
 
 

@@ -290,6 +290,7 @@ def test_manifest_has_size_with_sections(precision):
         ({"kind": "optimizer_in_schedule"}, "scheduler LambdaLR can read the optimizer"),
         ({"kind": "stored_optimizer"}, "through model.stored_optimizer"),
         ({"kind": "batch_norm"}, "writes the buffer '1.running_mean'"),
+        ({"kind": "scheduled_buffer"}, "scheduler writes the buffer '0.temperature'"),
         ({"kind": "assigned_buffer"}, "assigns .*offset"),
         ({}, "data_parallel_size is 1"),
     ],

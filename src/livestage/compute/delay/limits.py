@@ -1,5 +1,9 @@
 """Refuses the models whose passes depend on more of the state than the weights, or that lack Adam."""
 
+import contextlib
+from collections.abc import Iterator
+
+import torch
 from torch import nn
 
 from livestage.compute.guards.optimizer_access import find_pass_objects
@@ -7,6 +11,7 @@ from livestage.compute.model import PipelineModel
 from livestage.compute.state.adam import can_schedule_see_update, is_blockwise_adam, is_plain_step
 from livestage.compute.state.attributes import StoredAttributes
 from livestage.compute.state.stage_state import StageState
+from livestage.compute.tensors import view_as_bytes
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
 
@@ -57,3 +62,15 @@ def check_pass_effects(state: StageState) -> None:
             "use a layer without running statistics",
         )
     check_attributes(state.attributes.capture(), "the forward or backward pass assigns")
+
+
+@contextlib.contextmanager
+def refuse_scheduled_buffers(state: StageState) -> Iterator[None]:
+    """Encloses a scheduler's step. The next step's passes have already read the buffers."""
+    previous = {entry: value.clone() for entry, value in state.module_state.get_buffers().items()}
+    yield
+    for entry, value in state.module_state.get_buffers().items():
+        if not torch.equal(view_as_bytes(value), view_as_bytes(previous[entry])):
+            raise create_delay_error(
+                f"the scheduler writes the buffer {entry.name!r}", "pass that value in the batch"
+            )

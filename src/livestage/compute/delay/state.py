@@ -14,7 +14,7 @@ import torch
 from msgspec import Struct
 
 from livestage.compute.contract.schedule_exchange import StageSchedule
-from livestage.compute.delay.limits import check_attributes
+from livestage.compute.delay.limits import check_attributes, refuse_scheduled_buffers
 from livestage.compute.delay.sections import (
     SECTION_NAMES,
     PassWeights,
@@ -136,6 +136,10 @@ class DelayedStageState(StageState):
     def update(self, spec: StepSpec, loss: float, gradient_divisor: float, gradients: Gradients) -> None:
         with self._advance_sections():
             super().update(spec, loss, gradient_divisor, gradients)
+
+    def _advance_scheduler(self, loss: float) -> None:
+        with refuse_scheduled_buffers(self):
+            super()._advance_scheduler(loss)
 
     def skip_update(self) -> None:
         super().skip_update()
