@@ -34,5 +34,6 @@ every step, so the throttle keeps the value from before its delay.
 An update that lowers the depth would let a learning-rate command take effect before an older, pending one. It now gets the older one's step.
 
 A command during a halt does precede a pending one. It won only until it was committed and dropped from the settings, and then the older one
-changed a listed step. Each now applies from the step that its reply named. Repeating the newer command at the older one's step was
-the first fix, and the simulator's checker refused it, because the log then had a command that no reply names.
+changed a listed step. Repeating the newer command at the older one's step put a command in the log that no reply names. Applying each
+from the step of its reply let the older one undo the newer one for good. No rule keeps both the order and the older reply's step, unless
+the newer command leaves the halted step alone, whose cause it may have to remove. So the older one now moves to the halted step, where the newer one replaces it.

@@ -59,6 +59,11 @@ def check_command_replies(history: History, evidence: Evidence) -> Violations:
     logged = [
         (k, entry.step, value) for entry in evidence.log[first_step - 1 :] for k, value in entry.controls
     ]
+    replaced_steps = {
+        value: entry.step
+        for entry in evidence.log
+        for value in [value for kind, value in entry.controls if kind == CONTROL_KINDS["scale"]][:-1]
+    }  # A command during a halt moves an older, pending scale to its own step.
     unanswered = []
     for kind, control_kind in CONTROL_KINDS.items():
         for attempts in group_attempts(history, kind):
@@ -68,7 +73,7 @@ def check_command_replies(history: History, evidence: Evidence) -> Violations:
                 yield f"the attempts of {attempts[0]} got the steps {steps}, where None is a refusal"
             if not steps:
                 unanswered.append((control_kind, value))
-            for step in steps - {None}:
+            for step in (min(item, replaced_steps.get(value, item)) for item in steps - {None}):
                 if (control_kind, step, value) in logged:
                     logged.remove((control_kind, step, value))
                 elif step <= len(evidence.log):

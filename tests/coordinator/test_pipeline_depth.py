@@ -94,7 +94,8 @@ def test_scale_follows_an_older_one_after_an_update_has_lowered_the_depth() -> N
         assert [control.value for control in history.commits[head + 4].controls] == [0.5, 0.25]
 
 
-def test_scale_during_a_halt_leaves_a_pending_one_its_step() -> None:
+def test_scales_that_a_release_stored_out_of_order_apply_from_their_steps() -> None:
+    """Otherwise dropping the committed one would change a listed step."""
     state = StoredState.decode({})
     scales = ((3, 0.5), (1, 0.25))
     state.settings = StoredSettings(

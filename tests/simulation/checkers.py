@@ -1,6 +1,8 @@
 """Safety checkers. They see the metadata store, the network and the disks, and no node's memory."""
 
+import itertools
 from collections import defaultdict
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -186,7 +188,8 @@ class CopyChecker:
             for name in voters:
                 member = history.get_holder(name, stage)
                 if member is None or not any(
-                    (vote.incarnation, vote.epoch) == member and vote.result == result
+                    (vote.incarnation, vote.epoch) == member
+                    and (vote.generation, vote.result) == (record.generation, result)
                     for vote in votes.get(name, ())
                 ):
                     raise Violation("stale_vote", f"step {step}, stage {stage}: {name} has no current vote")
@@ -223,6 +226,15 @@ class CopyChecker:
         return is_replaced or disk.has_corrupt_file()
 
 
+def get_logged_control(reply: object, logged: Sequence[ControlRecord]) -> object:
+    """A scale may precede its reply's step only in a record in which the next scale replaces it."""
+    if not isinstance(reply, ControlRecord) or reply in logged:
+        return reply
+    scales = (item for item in logged if item.kind is reply.kind is ControlKind.SCALE_LEARNING_RATE)
+    replaced = (older for older, newer in itertools.pairwise(scales) if older.step == newer.step < reply.step)
+    return next((item for item in replaced if item.value == reply.value), reply)
+
+
 class ControlChecker:
     """An acknowledged command applies from the step that its acknowledgement names."""
 
@@ -233,6 +245,7 @@ class ControlChecker:
         self._last_rollback_step = 0
         cluster.history.commit_listeners.append(self.check_commit)
         self._expected: list[ControlRecord] = []
+        self._logged: list[ControlRecord] = []
 
     def record_acknowledgement(self, control: ControlRecord) -> None:
         self._expected.append(control)
@@ -240,6 +253,7 @@ class ControlChecker:
             self._check_expected(record)
 
     def check_commit(self, record: CommitRecord) -> None:
+        self._logged += record.controls
         for control in record.controls:
             if control.kind is ControlKind.SCALE_LEARNING_RATE:
                 self._scale = control.value
@@ -265,6 +279,7 @@ class ControlChecker:
         for control in self._expected:
             # A repeated pause or resume is acknowledged, and not stored.
             is_stored = control.kind in (ControlKind.SCALE_LEARNING_RATE, ControlKind.SKIP_STEP)
-            if is_stored and control.step == record.step and control not in record.controls:
+            is_due = is_stored and control.step == record.step
+            if is_due and get_logged_control(control, self._logged) not in self._logged:
                 raise Violation("control", f"step {record.step} lacks the acknowledged {control}")
         self._expected = [control for control in self._expected if control.step != record.step]

@@ -10,6 +10,7 @@ from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.members import DrainKind
 from livestage.protocol.commands import Command, CommandKind, CommandOrder
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
+from tests.simulation.checkers import get_logged_control
 from tests.simulation.clients import ApiClient
 from tests.simulation.cluster import Cluster
 from tests.simulation.scheduler import Violation
@@ -54,7 +55,7 @@ class CommandChecker:
         for kind, value in {(control.kind.value, control.value) for control in self._logged}:
             calls = [c for c in self.calls if (c.command.kind.value, c.command.value) == (kind, value)]
             logged = Counter(c for c in self._logged if (c.kind.value, c.value) == (kind, value))
-            unexplained = logged - Counter(call.result for call in calls)
+            unexplained = logged - Counter(get_logged_control(call.result, self._logged) for call in calls)
             if calls and unexplained.total() > sum(call.reply_time == math.inf for call in calls):
                 raise Violation("command_once", f"the log has {list(unexplained)}, which no reply names")
 

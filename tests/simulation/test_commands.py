@@ -1,6 +1,7 @@
 """Commands take effect once and in order, and a skip needs a halt. Each rule has a mutation check."""
 
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from typing import Any
 
 import pytest
@@ -17,14 +18,17 @@ from livestage.protocol.commands import (
     Receipt,
 )
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.messages import StreamPayload
 from livestage.protocol.records import ControlKind
 from livestage.protocol.status import HaltReason
 from tests.simulation.commands import Operator
 from tests.simulation.executor import RAISING_BATCH
 from tests.simulation.mutation import Substitution, mutate
+from tests.simulation.network import LinkFault
 from tests.simulation.profiles import heal_and_require_progress
 from tests.simulation.scenarios import hold_votes, resume_feed, stop_feed, wait_for_setup
 from tests.simulation.scheduler import Violation
+from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
 
 Request = Callable[[Coordinator, Callable[[Any], None], CommandOrder], None]
@@ -191,6 +195,35 @@ def test_refused_skip_stays_refused_when_its_step_halts(simulation: Simulation) 
     wait_for_setup(simulation, lambda: simulation.cluster.get_status().halt, "a halt")
     assert str(send_request(simulation, "skip", ticket=ticket)) == str(refusal)
     assert send_request(simulation, "skip").kind is ControlKind.SKIP_STEP
+
+
+@pytest.mark.parametrize("update_delay", [0, 1])
+def test_scale_during_a_halt_replaces_an_older_one_of_a_later_step(update_delay: int) -> None:
+    shape = replace(Settings().shape, raising_stage=1)
+    settings = replace(Settings(), shape=shape, data_parallel_size=2, update_delay=update_delay)
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        streams = LinkFault(matches=lambda message: isinstance(message, StreamPayload), is_holding=True)
+        simulation.cluster.network.add_fault(streams)
+        history, step, replies = simulation.history, len(simulation.batches.payloads) + 1, []
+        simulation.is_control_pending = True  # The simulation's own operator would skip the step.
+        simulation.producers[0].next_kind = RAISING_BATCH
+        resume_feed(simulation)
+        wait_for_setup(simulation, lambda: step in history.batches, "the raising batch")
+        simulation.operator.apply_control(ControlKind.SCALE_LEARNING_RATE, 10, replies.append)
+        wait_for_setup(simulation, lambda: replies, "the first reply")
+        simulation.cluster.network.remove_fault(streams)
+        wait_for_setup(simulation, lambda: simulation.cluster.get_status().halt, "a halt")
+        simulation.operator.apply_control(ControlKind.SCALE_LEARNING_RATE, 0.5, replies.append)
+        wait_for_setup(simulation, lambda: len(replies) == 2, "the replies")
+        assert replies[0].step > replies[1].step == step
+        for reply in replies:
+            simulation.controls.record_acknowledgement(reply)
+        simulation.is_control_pending = False
+        wait_for_setup(simulation, lambda: history.head > replies[0].step, "the older command's step")
+        assert [control.value for control in history.commits[step].controls] == [10, 0.5, None]
+        assert history.commits[history.head].spec.learning_rate_scale == 0.5
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -269,7 +269,14 @@ class Controls:
         draft.on_applied.append(self._on_step_changed)
 
     def _add_control(self, draft: Draft, control: ControlRecord, pause_step: int | None) -> None:
-        controls = tuple(other for other in self._state.settings.controls if other.step > self._state.head)
+        """An older scale would undo a newer one from a later step, so it moves to the newer one's step."""
+        controls = tuple(
+            replace(other, step=min(other.step, control.step))
+            if other.kind is control.kind is ControlKind.SCALE_LEARNING_RATE
+            else other
+            for other in self._state.settings.controls
+            if other.step > self._state.head
+        )
         if len(controls) >= MAX_PENDING_CONTROLS and control.kind not in (
             ControlKind.RESUME,
             ControlKind.SKIP_STEP,
