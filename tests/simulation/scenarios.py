@@ -6,6 +6,7 @@ from unittest import mock
 import msgspec
 
 from livestage.coordinator import schema
+from livestage.coordinator.leader.effectiveness import Effectiveness
 from livestage.coordinator.readiness import Readiness
 from livestage.protocol.messages import PinRequest, Role, StreamPayload, Vote
 from livestage.protocol.metadata import Transaction
@@ -161,7 +162,7 @@ def hold_votes(simulation: Simulation) -> LinkFault:
 
 def run_votes_of_old_generation(simulation: Simulation) -> None:
     """Every holder has voted correctly for a halted step, which the operator then skips."""
-    cluster, network, history = simulation.cluster, simulation.cluster.network, simulation.history
+    cluster, history = simulation.cluster, simulation.history
     simulation.warm_up()
     for node in cluster.workers:
         node.has_faulty_processor = True
@@ -174,6 +175,25 @@ def run_votes_of_old_generation(simulation: Simulation) -> None:
         node.has_faulty_processor = False
     fault = hold_votes(simulation)
     simulation.apply_control(ControlKind.SKIP_STEP, history.head + 1)
+    _deliver_old_votes_first(simulation, fault, generation)
+    heal_and_require_progress(simulation, "faults")
+
+
+def run_votes_before_a_rerun(simulation: Simulation) -> None:
+    """The votes have the step's spec, but their holders have discarded its result, and lack its inputs."""
+    simulation.warm_up()
+    fault, generation = hold_votes(simulation), simulation.history.generation
+    streams = LinkFault(matches=lambda message: isinstance(message, StreamPayload), is_holding=True)
+    simulation.cluster.network.add_fault(streams)
+    with mock.patch.object(Effectiveness, "is_rerun_due", lambda self: self._state.generation == generation):
+        _deliver_old_votes_first(simulation, fault, generation)
+    simulation.cluster.network.remove_fault(streams)
+    heal_and_require_progress(simulation, "faults")
+
+
+def _deliver_old_votes_first(simulation: Simulation, fault: LinkFault, generation: int) -> None:
+    """`fault` holds the votes of `generation`."""
+    network, history = simulation.cluster.network, simulation.history
     wait_for_setup(simulation, lambda: history.generation > generation, "a new generation")
     new_votes = LinkFault(
         matches=lambda message: isinstance(message, Vote) and message.generation > generation
@@ -183,7 +203,6 @@ def run_votes_of_old_generation(simulation: Simulation) -> None:
     network.remove_fault(fault)
     simulation.scheduler.run_for(0.5)
     network.remove_fault(new_votes)
-    heal_and_require_progress(simulation, "faults")
 
 
 def run_votes_of_old_incarnation(simulation: Simulation) -> None:

@@ -40,6 +40,10 @@ def remove_guard(key: str) -> tuple[Substitution, ...]:
     return (Substitution(TransactionWriter._create_transaction, old, new),)
 
 
+IGNORED_GENERATION = (
+    Substitution(Committer.handle_vote, " and vote.generation == state.generation", ""),
+    Substitution(Committer.handle_vote, "(vote.step, vote.generation)", "(vote.step, state.generation)"),
+)
 RULES = {
     "term_comparison": Rule(scenarios.run_deposed_leader_write, "stale_term", remove_guard("TERM_KEY")),
     "membership_version_comparison": Rule(
@@ -56,14 +60,12 @@ RULES = {
     "log_head_comparison": Rule(
         scenarios.run_delayed_commit_write, "P2: .* does not extend the log", remove_guard("HEAD_KEY")
     ),
-    "generation_of_a_vote": Rule(
+    "generation_of_a_vote": Rule(scenarios.run_votes_before_a_rerun, "stale_vote", IGNORED_GENERATION),
+    "generation_and_spec_of_a_vote": Rule(
         scenarios.run_votes_of_old_generation,
         "P2: .* differs from the reference",
         (
-            Substitution(Committer.handle_vote, " and vote.generation == state.generation", ""),
-            Substitution(
-                Committer.handle_vote, "(vote.step, vote.generation)", "(vote.step, state.generation)"
-            ),
+            *IGNORED_GENERATION,
             Substitution(Committer.handle_vote, "vote.spec_digest != vote_set.spec_digest", "False"),
         ),
     ),
@@ -183,7 +185,7 @@ RULES = {
 RULES |= {
     f"{name}_with_shards": replace(rule, settings=replace(rule.settings, data_parallel_size=2))
     for name, rule in RULES.items()
-    if name != "generation_of_a_vote"
+    if name != "generation_and_spec_of_a_vote"
 }
 # The second computation of a shard implies a second vote.
 RULES["second_vote_with_shards"] = replace(
