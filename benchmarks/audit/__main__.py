@@ -48,6 +48,7 @@ def run_local_audit(
     shard_count: Annotated[int, typer.Option(help='0 stands for "auto".')] = 1,
     holders_per_stage: int = 3,
     gradient_bits: int = 32,
+    update_delay: int = 0,
     is_quantized: Annotated[bool, typer.Option("--int8", help="Also 16-bit boundaries.")] = False,
 ) -> None:
     """`--episode` selects the group `faults`, `operator` or `histories`, or one episode. Default: all.
@@ -66,6 +67,7 @@ def run_local_audit(
     model = FAULTY_MODEL if shard_count == 1 else SHARDED_FAULTY_MODEL
     keys = {"model": model, "data_parallel_size": shard_count or "auto", "gradient_bits": gradient_bits}
     keys |= {"matmul_precision": "int8", "boundary_bits": 16} if is_quantized else {}
+    keys |= {"update_delay": update_delay}
     job = msgspec.convert(msgspec.to_builtins(job) | keys, type(job))
     history = History(seed)
     holder_count = job.target_holder_count

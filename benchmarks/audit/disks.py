@@ -11,6 +11,7 @@ import msgspec
 
 from benchmarks.audit.history import DiskCensus
 from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.executor_factory import create_stage_executor
 from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import CorruptDataError, LivestageError
 from livestage.protocol.nodes import CoordinatorConfig, StoreConfig
@@ -45,7 +46,7 @@ def list_state_copies(
 ) -> list[str]:
     """Return the workers whose `directories` rebuild the committed version `step`."""
     expected = cluster.client.get_commit_record(step).results[stage].state_digest
-    executor, copies = TorchStageExecutor(cluster.manifest.config, stage), []
+    executor, copies = create_stage_executor(cluster.manifest, stage, is_replaying=False), []
     for name, directory in directories.items():
         with contextlib.suppress(CorruptDataError, FileNotFoundError):
             if rebuild_state(executor, directory, stage, step) == expected:

@@ -15,6 +15,7 @@ from benchmarks.audit.environments import select_environment
 from benchmarks.audit.history import Evidence, History, LoggedStep
 from benchmarks.audit.recorder import FINAL_SNAPSHOT_FILE, LOG_DIRECTORY
 from benchmarks.audit.steps import compare_gradients, compute_gradients
+from livestage.compute.delay.executor import DelayedExecutor
 from livestage.compute.executor import TorchStageExecutor
 from livestage.forecasting.options import parse_options
 from livestage.protocol.digests import compute_stream_digest
@@ -99,7 +100,7 @@ def collect_evidence(directory: Path, history: History) -> Evidence:
         gradients = compute_gradients(executors, record.spec, bytes(batch))
         if not math.isfinite(gradients.total.loss + gradients.total.squared_norm):
             evidence.non_finite_steps.append(step)
-        elif record.spec.is_sharded and step % COMPARISON_INTERVAL_STEPS == 0:
+        elif record.spec.is_sharded and not job.update_delay and step % COMPARISON_INTERVAL_STEPS == 0:
             for reference, executor in zip(references, executors, strict=True):
                 reference.load(executor.capture())
             evidence.gradient_comparisons += compare_gradients(
@@ -136,6 +137,7 @@ def get_job_plan(job: JobConfig) -> dict[str, Any]:
         "gradient_bits": job.gradient_bits if job.is_sharded else 32,
         "matmul_precision": job.matmul_precision,
         "boundary_bits": job.boundary_bits,
+        "update_delay": job.update_delay,
     }
 
 
@@ -156,9 +158,8 @@ def compute_learning_rate(job: JobConfig, update_count: int) -> float:
 
 
 def create_executors(job: JobConfig, revision_number: int) -> list[TorchStageExecutor]:
-    return [
-        TorchStageExecutor(job, stage, revision_number=revision_number) for stage in range(job.stage_count)
-    ]
+    executor_class = DelayedExecutor if job.update_delay else TorchStageExecutor
+    return [executor_class(job, stage, revision_number=revision_number) for stage in range(job.stage_count)]
 
 
 def copy_images(executors: list[TorchStageExecutor]) -> list[StateImage]:
