@@ -1,10 +1,15 @@
 """Two steps in flight on real processes. A replay runs them serially, and must give the same bits."""
 
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from msgspec.structs import replace
 
 from livestage.client.tracing.collection import collect_traces
 from livestage.protocol.batches import encode_batch
+from livestage.protocol.config_files import save_config
 from livestage.testbed.checking.checker import RECOVERY_LIMIT_S
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import run_command
@@ -64,5 +69,47 @@ def test_overlapped_steps_survive_crashes_and_replay(tmp_path):
                 assert count_early_passes(cluster, range(2, step + 1)) >= ROUND_STEP_COUNT
         assert client.export_snapshot(tmp_path / "weights.safetensors") == step
         client.copy_log(tmp_path / "log")
-    run_command("replay", tmp_path / "log", "--output", tmp_path / "replayed.safetensors")
-    assert (tmp_path / "replayed.safetensors").read_bytes() == (tmp_path / "weights.safetensors").read_bytes()
+    assert_replay_matches(tmp_path)
+
+
+def assert_replay_matches(directory):
+    run_command("replay", directory / "log", "--output", directory / "replayed.safetensors")
+    assert (directory / "replayed.safetensors").read_bytes() == (
+        directory / "weights.safetensors"
+    ).read_bytes()
+
+
+def keep_backlog(client, is_stopped):
+    """Return the last step."""
+    for sequence in itertools.count(1):
+        step = client.submit_batch(encode_batch(models.create_batch(sequence)), "test", sequence)
+        if is_stopped.is_set():
+            return step
+        client.wait_for_commit(max(1, step - 4), RECOVERY_LIMIT_S)
+
+
+def test_commands_work_while_steps_overlap(tmp_path):
+    job = replace(create_delayed_job("int8", 2, kind="dropout"), stage_count=2, holders_per_stage=2)
+    job_path, is_stopped = tmp_path / "job.toml", threading.Event()
+    with LocalCluster(tmp_path / "cluster", job, 4) as cluster, ThreadPoolExecutor() as pool:
+        client = cluster.client
+        cluster.wait_for_holders()
+        feeder = pool.submit(keep_backlog, client, is_stopped)
+        try:
+            client.wait_for_commit(10, RECOVERY_LIMIT_S)
+            export = pool.submit(client.export_snapshot, tmp_path / "early.safetensors")
+            assert client.validate_model(lambda _: [models.create_batch(0)]).step >= 10
+            assert export.result() >= 10
+            for update_delay in (0, 1):
+                save_config(job_path, replace(job, update_delay=update_delay))
+                run_command("update", job_path, cluster=cluster)
+            step = client.wait_for_commit(client.get_status().head + 2, RECOVERY_LIMIT_S).step
+            run_command("rollback", "--to-step", step, "--yes", cluster=cluster)
+            step = client.wait_for_commit(client.get_status().head + 20, RECOVERY_LIMIT_S).step
+            assert count_early_passes(cluster, range(step - 10, step)) > 0
+        finally:
+            is_stopped.set()
+        step = client.wait_for_commit(feeder.result(), RECOVERY_LIMIT_S).step
+        assert client.export_snapshot(tmp_path / "weights.safetensors") == step
+        client.copy_log(tmp_path / "log")
+    assert_replay_matches(tmp_path)
