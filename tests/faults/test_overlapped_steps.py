@@ -91,18 +91,17 @@ def keep_backlog(client, is_stopped):
 def test_commands_work_while_steps_overlap(tmp_path):
     job = replace(create_delayed_job("int8", 2, kind="dropout"), stage_count=2, holders_per_stage=2)
     job_path, is_stopped = tmp_path / "job.toml", threading.Event()
+    save_config(job_path, replace(job, microbatch_count=2))
     with LocalCluster(tmp_path / "cluster", job, 4) as cluster, ThreadPoolExecutor() as pool:
         client = cluster.client
         cluster.wait_for_holders()
         feeder = pool.submit(keep_backlog, client, is_stopped)
         try:
             client.wait_for_commit(10, RECOVERY_LIMIT_S)
+            run_command("update", job_path, cluster=cluster)
             export = pool.submit(client.export_snapshot, tmp_path / "early.safetensors")
             assert client.validate_model(lambda _: [models.create_batch(0)]).step >= 10
             assert export.result() >= 10
-            for update_delay in (0, 1):
-                save_config(job_path, replace(job, update_delay=update_delay))
-                run_command("update", job_path, cluster=cluster)
             step = client.wait_for_commit(client.get_status().head + 2, RECOVERY_LIMIT_S).step
             run_command("rollback", "--to-step", step, "--yes", cluster=cluster)
             step = client.wait_for_commit(client.get_status().head + 20, RECOVERY_LIMIT_S).step

@@ -21,6 +21,11 @@ def test_commits_resume_in_time(slowdown: float, lag: int) -> None:
     assert measure_stall(slowdown, lag) < RESUME_LIMIT_S
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it computes 12 shards of 3 s each")
+def test_survivor_at_half_speed_that_lacks_two_steps_resumes_in_time() -> None:
+    assert measure_stall(2.0, 2) < RESUME_LIMIT_S
+
+
 def test_commits_resume_too_late_if_the_copy_waits_for_the_head() -> None:
     with mutate(Substitution(StateCopy._request_pins, "if view.is_urgent else", "if False else")):
         assert measure_stall(1.5, 2) > RESUME_LIMIT_S
