@@ -49,6 +49,9 @@ So a holder queues two if it is busy for over 70% of the period. That wins with 
 that millisecond it loses 7%, so the command above now prints 1.91. An executor that picks the most urgent of its queued calls would get both, at most 6%. It is not built:
 replies out of order would keep the watchdog from telling which step hangs.
 
+On 240 uneven servers (`--speeds fitted --tokens 8192 --microbatches 128 --steps 8`, four equal shards), the slowest stage limits the gain. Three seeds gave
+3.52, 3.10 and 3.49 s without the delay, and 3.20, 2.52 and 3.11 s with it. Holders then replaced gradient sources 14 to 31 times a step, instead of 2 to 5.
+
 **Costs.** A step's latency is up to two periods. Each open shard holds its activations, 315 MB for 2,048 tokens, so a holder has twice as many, and one that computes all four shards up to 2.5 GB.
 
 ## Several shards on one holder
@@ -58,17 +61,17 @@ Without a delay, passes may write buffers, so shards run in series, each with a 
 
 ## Stalls
 
-The longest period less the usual one, at 8,192 tokens in four shards, with a backlog:
+The longest period less the usual one, on four equal stages, at 8,192 tokens in four shards, with a backlog:
 
 | Event | Stall, s |
 |---|---|
-| A crash or a freeze among ten holders, if the shard has a third source | 0 to 0.08 |
-| The same, if it has none. A shard takes 1.5 s | 0.97 to 1.39 |
+| A crash or a freeze of one of ten holders, in four seeds. Half of the shards have a third source, and a shard takes 1.5 s | 0, 0.08, 0.97 and 1.39 |
 | A sixth of the servers leave with notice | 0.05 to 0.07 |
 
 On 40 real machines with 16,384 tokens and no idle holder, a crash stalled for 3.0 s. One holder stood in for all three listed steps, after discarding its own two.
 Now each step gets another substitute. With eight holders, that lowered the mean of the six periods after a crash from 2.56 to 2.32 s in six of eight seeds; one was equal, and one rose from 2.24 to 2.36 s.
-A stall of 6.2 s during seven copies is unexplained. A holder that resumes an applied step still discards its later steps, since the executor keeps the passes' weights of only two.
+After that change, on 240 machines at 8,192 tokens every 2 s, the longest stall of three crashes was 0.99 s, beside 1.09 s undisturbed.
+An earlier stall of 6.2 s during seven copies is unexplained. A holder that resumes an applied step still discards its later steps, since the executor keeps the passes' weights of only two.
 
 ## A lone survivor
 
@@ -76,8 +79,8 @@ Seconds from the crash of nine of a stage's ten holders to the next commit, at 8
 
 | The survivor's slowdown | Steps that it lacks | No delay, before | No delay, now | Delay, before | Delay, now |
 |---|---|---|---|---|---|
-| 1 | 1 | 21.5 | | 29.4 | 21.5 |
-| 2 | 1 | 21.6 | | 22.9 | 21.1 |
+| 1 | 1 | 21.5 | 21.0 | 29.4 | 21.3 |
+| 2 | 1 | 21.6 | 21.5 | 22.9 | 21.2 |
 | 1 | 2 | 31.9 | 28.7 | 28.7 | 22.7 |
 | 2 | 2 | 45.3 | 41.1 | 47.6 | 34.2 |
 
@@ -99,4 +102,5 @@ With a latency of 3 s and shards of 1.03 s, that leaves 9.5 s of replay.
 | 0.18 s, as on the fleet's median server | 53 | 1.9 |
 | 0.098 s, measured on four cores of the development host | 97 | 1.5 |
 
-So 1.6 TB needs a replay of 0.11 s. The prediction is a quarter of it (0.073 s without). A replay could omit that, or apply several steps to each tile while it is in the cache, but would have no digest of the steps between. Neither is built.
+The median of 240 real workers then wrote 2.1 TB a day, in a run with a reclaim, its copies and an export.
+1.6 TB needs a replay of 0.11 s. The prediction is a quarter of it (0.073 s without). A replay could omit that, or apply several steps to each tile while it is in the cache, but would have no digest of the steps between. Neither is built.
