@@ -92,6 +92,13 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [One stage's step](stage-step.md)
 - [Step speed against PyTorch's pipeline](step-speed.md)
 - [A step's critical path](critical-path.md)
+- [Predicted weights in the state image](update-delay.md)
+- [Slow servers](slow-servers.md)
+- [Shard layouts that follow the fleet](shard-layouts.md)
+- [Quantiles and covariates](planning-forecasts.md)
+- [The leader with overlapped steps](pipeline-depth.md)
+- [Overlapped steps](overlapped-steps.md)
+- [Forecasts from the running fleet](fleet-inference.md)
 - [Where the time goes on 240 machines](time-table.md)
 - [The latency of one pass](pass-latency.md)
 - [The cost of a hop](hop-cost.md)
@@ -158,7 +165,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A leader served steps of another history from a peer, and downloaded too much](bugs/peer-log-reads-unverified.md)
 - [A repair or a refill copied steps of another history](bugs/log-repaired-from-another-history.md)
 - [A damaged spool file hid an unavailable step](bugs/damaged-spool-counts-as-available.md)
-- [A very long queue slows the coordinators (open)](bugs/long-queue-slows-coordinators.md)
+- [A very long queue slowed the coordinators](bugs/long-queue-slows-coordinators.md)
 - [A restart of the whole fleet took over 30 s (open)](bugs/fleet-restart-exceeds-limit.md)
 - [Planned leaves among 240 servers stalled for over 5 s (open)](bugs/planned-leaves-stall-shared-cores.md)
 - [Forty sharded joiners stalled training for 10.7 s (open)](bugs/sharded-joiners-stall.md)
@@ -799,3 +806,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The forecaster skips labelled rows that have a time in `--time-column`](bugs/forecaster-skips-rows-with-stated-time.md)
 - [No option feeds an ambiguous label in a column without a name](bugs/feed-ambiguous-label-in-unnamed-column.md)
 - [The forecaster used a total that had a number in `--time-column`](bugs/forecaster-uses-total-with-stated-time.md)
+- [No copy started until a lagging survivor had reached the head](bugs/copy-waits-for-lagging-survivor.md)
