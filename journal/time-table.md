@@ -51,3 +51,45 @@ of forward passes, 0.34 s of backward passes, 0.35 s of weight gradients and 0.1
 
 The next questions: do the simulator's gains hold on real links and uneven machines, and what limits the job at two and four times the load?
 Four stages on 44 machines come first, since they find most faults at a fifth of the cost.
+
+### Four stages: `bb9c256d`
+
+16,384 tokens, saturated, with `update_delay = 1`, one run each on the same 40 machines. The limit was 0.81 s.
+
+| Shards; tokens of a microbatch | A step, s | Executors computing | Longest stall of a crash, s |
+|---|---|---|---|
+| 4; 64 | 2.35 | 86% | Not run |
+| `"auto"`; 64 | 2.28, and 2.64 on 33 servers | 83% | 5.7, during copies |
+| `"auto"`; 128 | 2.07 | 81% | 2.6 |
+
+These runs found five faults that the simulator had not. The checkpoint interval fell to its minimum, which wrote 44 MB/s. The update ran twice when an old
+image was released. Version 0's memory was too small to reuse, so the second step took up to 20 s. One holder stood in for a crashed one in all three listed
+steps. And executors waited 7% of the time for the worker to queue their next call. I first read the second as clipping, and took the idle pairs of
+three stages for the cost of one layout for all stages. In fact all holders of the fourth stage were busy, so only [moving a server](shard-layouts.md) would have helped.
+
+### Full size: `9ac664c2`
+
+Both runs had `"auto"`, `update_delay = 1` and 128 microbatches, on the same machines. Their mean int8 rate was 2% below that of the first run's machines, and their memory bandwidth 6%.
+Neither violated a promise.
+
+- **8,192 tokens every 2 s kept up** through a reclaim of 40 servers, an export, their return and three crashes: 4,085 tokens a second over 65 steps. The longest stall was
+  1.71 s in the reclaim and the return, and 0.99 s in the crashes, beside 1.09 s undisturbed. A batch committed 3.3 to 3.6 s after it was due, and at most 6.8 s.
+- **16,384 tokens, saturated,** gave 6,058 tokens a second through a reclaim, and 6,940 before it.
+
+| | 8,192 every 2 s, 240 servers | 16,384, 240 servers | 16,384, 200 servers, during copies |
+|---|---|---|---|
+| A step, s | 2.01, set by the feed | 2.36 | 3.02 |
+| The limit, s: cores and memory; links; latency | 0.42; 0.40; 0.12 | 0.79; 0.47; 0.12 | 0.92; 0.50; 0.12 |
+| The step over the limit | | 3.0 | 3.3 |
+| Forward passes: half; 90%; last, s | 0.62; 0.84; 0.96 | 1.22; 1.71; 1.86 | 1.56; 1.99; 2.57 |
+| Backward passes | 1.45; 1.69; 1.81 | 2.82; 3.73; 4.07 | 3.15; 4.47; 6.10 |
+| Weight gradients | 1.85; 2.21; 2.62 | 3.76; 4.33; 4.76 | 4.16; 5.32; 7.00 |
+| Sums | 2.12; 2.62; 2.82 | 4.23; 4.64; 4.94 | 4.92; 5.67; 6.76 |
+| Update and vote | 2.77; 2.86; 2.96 | 4.82; 4.92; 5.15 | 6.13; 6.23; 7.19 |
+| Executors computing, until 90% have voted | 49% | 73% | 66% |
+| Waiting for activations; their gradients; the total norm; pieces and sums; the worker | 20%; 19%; 5%; 4%; 2% | 3%; 11%; 1%; 9%; 2% | 6%; 11%; 2%; 11%; 3% |
+| Sending; on disk | 20%; 1% | 24%; 3% | 21%; 5% |
+| Cores: executor; worker; network and others; stolen; idle | 36%; 5%; 10%; 2%; 46% | 55%; 6%; 12%; 3%; 24% | 53%; 6%; 12%; 3%; 27% |
+| The last ones | Ordinary servers at the end of the dependency chain | In three of five steps, a server whose passes took 1.0 to 2.4 times the median, although it had half to two thirds of the work | In four of five steps, one of two servers with passes of 1.7 to 3.6 times the median |
+
+Two steps are in flight, so a phase's times include work on the other one.
