@@ -84,8 +84,9 @@ def keep_backlog(client, is_stopped):
     for sequence in itertools.count(1):
         step = client.submit_batch(encode_batch(models.create_batch(sequence)), "test", sequence)
         if is_stopped.is_set():
-            return step
+            break
         client.wait_for_commit(max(1, step - 4), RECOVERY_LIMIT_S)
+    return step
 
 
 def test_commands_work_while_steps_overlap(tmp_path):
