@@ -31,6 +31,7 @@ class Regressor(sharded.RowWeighted, models.Regressor):
             "assigned_buffer": AssignedBuffer,
             "dropout": nn.Dropout,
             "hidden_write": HiddenWrite,
+            "transposed": lambda: Transposed(width),
             "float_read": lambda: FloatRead(width),
         }.get(self.kind, nn.Tanh)
         layers = nn.Sequential(
@@ -82,6 +83,17 @@ class HiddenWrite(nn.Module):
         if float(f"{hidden.max():f}") > 1000:
             self.gain.view(-1).detach().numpy()[0] = 2
         return hidden * self.gain
+
+
+class Transposed(nn.Module):
+    """Its weight is quantized from float32 predictions, because only a pass shows that it is an operand."""
+
+    def __init__(self, width):
+        super().__init__()
+        self.weight = nn.Parameter(torch.randn(width, width) / 8)
+
+    def forward(self, hidden):
+        return hidden @ self.weight
 
 
 class FloatRead(nn.Module):

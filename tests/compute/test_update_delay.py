@@ -182,6 +182,7 @@ def create_forecaster_job():
     [
         {"kind": "dropout", "max_gradient_norm": 3.0},
         {"precision": "int8", "bits": 2, "kind": "float_read"},
+        {"precision": "int8", "bits": 2, "kind": "transposed"},
         {"precision": "int8", "bits": 4, "kind": "frozen", "scheduler": "chain"},
     ],
     ids=str,
