@@ -44,7 +44,7 @@ Such a weight is quantized at its first use, because the build cannot tell an op
 **Elementwise operators are split through the linkage table.** A Python wrapper costs as much as one of them. Four parts on any core count give equal bits on every server, although not those of one part.
 In-place operators are left out, since `x[:, 1:] = x[:, :-1]` would race between parts.
 
-**Attention** runs in blocks of 32 queries, which allows long rows, and skips what a causal mask hides. Short rows keep their bits. With SiLU, it fell from 19% to 10% of SmolLM2's step.
+**Attention** runs in blocks of 32 queries, which allows long rows, and skips what a causal mask hides. Short rows keep their bits. With SiLU, it fell from 19% to 11% of SmolLM2's step.
 
 **Dropout** drew each element from one Mersenne Twister, which took a fifth of BERT's step. A mask is now a hash of one draw, and takes under 1%.
 
