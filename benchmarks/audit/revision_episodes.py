@@ -98,11 +98,6 @@ class RevisionEpisodes(OperatorEpisodes):
         """Each attempt has its own name and learning rate. `refusal` is a part of the expected error."""
         job = self._cluster.client.get_current_manifest().config
         options = job.options | {"learning_rate": self._random.uniform(1e-3, 4e-3)} | keys.pop("options", {})
-        if job.is_sharded:
-            keys = {
-                "update_delay": self._random.choice((0, 1, 1)),
-                "data_parallel_size": self._random.choice((2, "auto")),
-            } | keys
         name = f"update-{len(self._history.list_operations('update'))}"
         job = replace(job, name=name, options=options, **keys)
         save_config(path := self._cluster.directory / f"{name}.toml", job)
