@@ -191,3 +191,13 @@ def test_feed_continues_without_its_state_file_after_a_batch_of_many_files(trial
     trial.write_rows("100.csv", 100, 102)
     trial.run_feed()
     assert trial.list_indices() == list(range(102))
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="neither digest of the cursor matches")
+def test_moved_file_in_another_notation_is_refused_after_a_key_has_changed_without_a_state_file(trial):
+    path = trial.write_rows("a.csv", 0, 10)
+    trial.run_feed()
+    replace_file(path, path.read_text().replace(",", ";"), "b.csv")
+    trial.state_path.unlink()
+    with pytest.raises(SourceChangedError):
+        trial.run_feed(missing=("0",))
