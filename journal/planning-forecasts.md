@@ -56,3 +56,20 @@ regression. It is on by default, since 38% is a wrong answer, and it doubles the
 a snapshot and `evaluate` compute the same. A margin pooled over a sample of series would cost less, but a forecast would then depend on the other series of the source.
 
 What stands in the way of 80%: yesterday's misses do not announce the first day of a change. 17% of the values are below `q0.1`, and 8% above `q0.9`.
+
+## Revised known values
+
+Known columns were first stored as sets of (time, value), like measurements, and several values of one time were averaged. An independent test showed that
+a running `forecast --follow` then forecast half of a cancelled event, and that a plan which returned to an earlier value was not noticed at all.
+
+| Option | Result |
+|---|---|
+| The mean, with a notice | A wrong forecast |
+| Refusing a second value | Not built. A weather forecast is revised every hour |
+| Keeping all values, and marking the last | Not built. With 48 revisions of each hour, the 16,384 retained values would cover 341 hours |
+| One value for each time, which a later row replaces | Chosen. A revision does not count toward a batch, so reading a file again still adds no batch |
+
+The rows alone do not say which is newer, so the order of reading decides. A file that gets its earlier contents again is therefore read again.
+
+The same test found that a plan of more than 16,384 slots, such as a year of 15-minute slots, evicted its own past in a stream, which left the targets without a loss.
+Future values now do not count toward the retention. And after an update to another known column, a running feed submitted batches with a loss of 0. It now stops.

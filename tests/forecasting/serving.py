@@ -1,13 +1,21 @@
 """A model, growing series files, and requests to the server of `livestage forecast --listen`."""
 
+import contextlib
 import http.client
 import json
 import socket
+import time
 
 import numpy as np
 from torch import nn
 
 from livestage.compute.model import split_sequential
+from livestage.feed.files.csv_input import ReadOptions
+from livestage.feed.files.identity import FileIndex
+from livestage.feed.files.opening import create_source
+from livestage.feed.notices import Notices
+from livestage.forecasting.live_series import LiveSeries
+from livestage.forecasting.proposal import propose_series
 from livestage.forecasting.window_model import WindowModel
 
 INTERVAL_S = 600
@@ -36,6 +44,20 @@ def append_rows(path, names, slots, end_time):
             lines.append(f"{end_time + slot * INTERVAL_S},{name},{value:.2f}\n")
     with path.open("a") as file:
         file.write("".join(lines))
+
+
+def follow_source(path, schema, options):
+    """Return a context manager. A thread that outlives its test runs the actions of `run_between_scans`."""
+    reading = ReadOptions(propose_series, should_follow=True, is_stream=True)
+    source = create_source(path, schema, Notices(), reading, FileIndex())
+    return contextlib.closing(LiveSeries(source, Notices(), options))
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 30
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
 
 
 def find_free_port():

@@ -1,53 +1,43 @@
 """The parts of `livestage forecast --follow` that need no fleet."""
 
+import contextlib
 import ssl
-import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from livestage.cli import forecast as command
-from livestage.feed.files.csv_input import ReadOptions
-from livestage.feed.files.identity import FileIndex
-from livestage.feed.files.opening import create_source
-from livestage.feed.notices import Notices
 from livestage.feed.schema import Schema
-from livestage.forecasting import collector, series_store
+from livestage.forecasting import collector, live_series, series_store
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.fleet_forecast import Refresh
 from livestage.forecasting.forecast import SeriesForecast, iterate_forecasts
 from livestage.forecasting.forecast_server import ForecastServer, PublishedRefresh, create_tls_context
-from livestage.forecasting.live_series import LiveSeries, StalenessTracker
-from livestage.forecasting.proposal import propose_series
+from livestage.forecasting.live_series import StalenessTracker
 from livestage.forecasting.series import TimeAxis
 from livestage.forecasting.time_scales import SECONDS
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole
-from tests.forecasting.serving import append_rows, find_free_port, send_request
+from tests.forecasting.serving import append_rows, find_free_port, follow_source, send_request, wait_until
 
 END_TIME = 1_700_000_000
 OPTIONS = SimpleNamespace(context_length=200, horizon=200, log_scale=False)
 ECHO_FORECASTER = SimpleNamespace(options=OPTIONS, predict_values=lambda history, _: history)
 
 
-def follow_file(path, schema=None):
-    options = ReadOptions(propose_series, should_follow=True, is_stream=True)
-    return LiveSeries(
-        create_source(path, schema or Schema(), Notices(), options, FileIndex()), Notices(), OPTIONS
-    )
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + 30
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
+@pytest.fixture
+def follow_file():
+    with contextlib.ExitStack() as stack:
+        yield lambda path, schema=None: stack.enter_context(follow_source(path, schema or Schema(), OPTIONS))
 
 
 @pytest.mark.parametrize(("column", "rows_per_slot"), [("load", 1), ("load", 5), ("ifHCInOctets", 1)])
-def test_followed_series_have_the_history_of_a_whole_read_in_bounded_memory(tmp_path, column, rows_per_slot):
+def test_followed_series_have_the_history_of_a_whole_read_in_bounded_memory(
+    tmp_path, follow_file, column, rows_per_slot
+):
     (path := tmp_path / "rows.csv").write_text(f"time,cell,{column}\n")
     generator, live, schema = np.random.default_rng(0), None, Schema(interval=60 * rows_per_slot)
     values = generator.integers(100, 200, (3 * (part_length := 1000 * rows_per_slot), 2))
@@ -67,7 +57,7 @@ def test_followed_series_have_the_history_of_a_whole_read_in_bounded_memory(tmp_
         next(live.iterate_series(SimpleNamespace(context_length=401, horizon=1)))
 
 
-def test_invalid_row_ends_the_refreshes(tmp_path):
+def test_invalid_row_ends_the_refreshes(tmp_path, follow_file):
     def has_failed():
         try:
             return not list(live.iterate_series(OPTIONS))
@@ -108,6 +98,24 @@ def test_age_counts_from_the_last_value_or_from_its_arrival(
     tracker, expected = StalenessTracker(10, stale_after_s), [900 + limit_s, 1000 + limit_s]
     assert compute_stale_times(1000, 5) == compute_stale_times(1010, 5) == [*expected, -np.inf]
     assert compute_stale_times(1020, 6) == compute_stale_times(1030, 6) == [*expected, 1020 + index_limit_s]
+
+
+def test_output_file_becomes_stale_while_refreshes_fail(tmp_path, monkeypatch, follow_file):
+    clock, output = SimpleNamespace(time=lambda: END_TIME, monotonic=float), tmp_path / "forecasts.csv"
+    refresh = Refresh(7, END_TIME, [create_forecast("a", END_TIME)], ["series", "time", "value"])
+    forecast_series = Mock(side_effect=[refresh, LivestageError("the job is halted")])
+    append_rows(data := tmp_path / "rows.csv", ["cell1"], range(40), END_TIME)
+    monkeypatch.setattr(live_series, "LiveSeries", lambda *_: follow_file(data))
+    monkeypatch.setattr(command, "time", clock)
+    monkeypatch.setattr(command, "run_periodically", run_periodically := Mock())
+    forecaster = SimpleNamespace(options=OPTIONS, forecast_series=forecast_series)
+    command._follow_source(forecaster, data, Schema(), output, None, 1, 60)
+    (refresh_forecasts := run_periodically.call_args.args[0])()
+    assert (text := output.read_text()).count(",false\n") == 2
+    clock.time = lambda: END_TIME + 60
+    with pytest.raises(LivestageError, match="halted"):
+        refresh_forecasts()
+    assert output.read_text() == text.replace(",false\n", ",true\n")
 
 
 def test_server_marks_a_forecast_that_became_stale_after_its_refresh(monkeypatch):

@@ -109,13 +109,6 @@ def test_quantiles_do_not_cross_and_a_series_without_known_values_is_named(tmp_p
         list(iterate_forecasts(load_forecaster(snapshot, job_path), all_series))
 
 
-def test_revised_known_value_is_averaged_with_a_notice(tmp_path, capsys):
-    data = write_events(tmp_path / "load.csv", 50, [[0, 1]], 1)
-    data.write_text(f"{data.read_text()}{START_TIME + 50 * 3600},cell0,,1\n")
-    assert load_series(data, KNOWN_SCHEMA)[0].known["planned_event"][1][50:].tolist() == [0.5, 1]
-    assert "cell0/load: known column 'planned_event' has several values" in capsys.readouterr().err
-
-
 def test_stream_has_the_known_column_of_each_target_and_does_not_forecast_it(tmp_path):
     save_config(job_path := tmp_path / "job.toml", JOB)
     data = write_events(tmp_path / "load.csv", 200, [])

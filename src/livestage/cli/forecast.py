@@ -178,6 +178,7 @@ def _follow_source(
     from livestage.feed.files.csv_input import ReadOptions
     from livestage.feed.files.identity import FileIndex
     from livestage.feed.files.opening import create_source
+    from livestage.forecasting.forecast import MissingKnownValuesError
     from livestage.forecasting.forecast_server import PublishedRefresh
     from livestage.forecasting.live_series import LiveSeries, StalenessTracker
     from livestage.forecasting.proposal import propose_series
@@ -187,8 +188,10 @@ def _follow_source(
         create_source(data, schema, notices, options, FileIndex()), notices, forecaster.options
     )
     tracker = StalenessTracker(every_s, stale_after_s)
+    published: PublishedRefresh | None = None
 
     def refresh_forecasts() -> None:
+        nonlocal published
         start_time = time.monotonic()
         try:
             refresh = forecaster.forecast_series(series.iterate_series)
@@ -198,9 +201,14 @@ def _follow_source(
                 server.published = published
             if output is not None:
                 _write_output(output, _format_refresh(refresh, stale_times))
-        except (LivestageError, OSError):
+        except (LivestageError, OSError) as error:
             if server is not None:
                 server.failure_count += 1
+            if output is not None and published is not None and not isinstance(error, OSError):
+                # The file's `is_stale` must not stay false while refreshes fail.
+                _write_output(output, _format_refresh(published.refresh, published.stale_times))
+            if isinstance(error, MissingKnownValuesError):
+                raise LivestageError(str(error)) from error  # `run_periodically` repeats this class.
             raise
         print_notice(
             f"step {refresh.step}: {len(stale_times)} series, {published.count_stale_series()} stale, "

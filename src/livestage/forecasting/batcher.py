@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import Struct, structs
 
 from livestage.feed.batcher import BatchBuilder, Batcher, SeriesBatcher, SeriesCursor
+from livestage.feed.model_updates import ModelCodeError
 from livestage.feed.notices import Notices
 from livestage.feed.rows import Rows
 from livestage.feed.schema import VALUE_ROLES, Role, Schema
@@ -104,6 +105,7 @@ class WindowBatcher(SeriesBatcher):
         return state_known_columns(stated, self._model_options)
 
     def copy_model(self, other: Self) -> None:
+        check_known_columns(other._model_options, self._model_options)
         self._model_options = other._model_options
 
     def load_fixed_batches(self, source: Source, train_fraction: float) -> Callable[[int], bytes]:
@@ -176,11 +178,13 @@ class WindowBatcher(SeriesBatcher):
         self._monitor.check_rows(rows, schema)
         observations, row_indices = dataset.convert_rows(rows)
         is_unknown, expired_count = ~dataset.store.mark_stored(observations), dataset.store.expired_count
+        is_revision = ~is_unknown & dataset.store.is_known[observations.series_indices]
+        revisions, revision_rows = observations.select(is_revision), row_indices[is_revision]
         observations, row_indices = observations.select(is_unknown), row_indices[is_unknown]
         bounds = np.append(np.flatnonzero(np.diff(row_indices, prepend=-1)), len(row_indices))
         later_counts = np.append(0, np.cumsum(counts.mark_later(rows.times[row_indices[bounds[:-1]]])))
         dataset.check_roles(observations, (len(bounds) - 1) // self.rows_per_batch - 1)
-        start = 0
+        start = revision_start = 0
         while start < len(bounds) - 1:
             # Add the fewest rows that can complete a batch. More than are retained would not all count.
             due_count = self._batched_count + self.rows_per_batch
@@ -194,7 +198,12 @@ class WindowBatcher(SeriesBatcher):
             part, start = slice(bounds[start], bounds[stop]), stop
             is_new = dataset.add_observations(observations.select(part))
             counts.add_rows(rows.times[list_distinct(row_indices[part][is_new])])
+            # A batch has the revisions up to its last row, wherever `rows` ends.
+            revision_stop = int(revision_rows.searchsorted(row_indices[part.stop - 1], side="right"))
+            dataset.store.replace_known_values(revisions.select(slice(revision_start, revision_stop)))
+            revision_start = revision_stop
             yield from self._iterate_due_batches()
+        dataset.store.replace_known_values(revisions.select(slice(revision_start, None)))
         if expired_count := dataset.store.expired_count - expired_count:
             self.notices.report_once(
                 f"{rows.source_name}: {expired_count} values from line {rows.line_numbers[0]} on are older "
@@ -261,8 +270,23 @@ class WindowBatcher(SeriesBatcher):
     def _draw_batch(
         self, get_series: Callable[[int], Series], series_count: int, draw: int, skipped_fraction: float = 0.0
     ) -> bytes:
-        return encode_batch(
-            sample_batch(get_series, series_count, self._model_options, self._seed, draw, skipped_fraction)
+        batch = sample_batch(
+            get_series, series_count, self._model_options, self._seed, draw, skipped_fraction
+        )
+        if (names := get_planning(self._model_options).known_columns) and not batch["is_observed"].any():
+            self.notices.report_once(
+                f"a batch has no loss, since none of its targets has numbers in known_columns {list(names)} "
+                "among the rows that were read so far"
+            )
+        return encode_batch(batch)
+
+
+def check_known_columns(options: AnyWindowOptions, earlier: AnyWindowOptions) -> None:
+    """Raise `ModelCodeError` if a source that was opened for `earlier` lacks a known column of `options`."""
+    if not set((planning := get_planning(options)).known_names) <= set(get_planning(earlier).known_names):
+        raise ModelCodeError(
+            f"an update has changed known_columns to {list(planning.known_columns)}, which need that role "
+            "while the source is read; start this command again"
         )
 
 

@@ -81,12 +81,12 @@ class SeriesDataset:
         Above `MAX_FULL_SERIES_COUNT` series they retain fewer, but at least `min_observation_count`.
         """
         self._schema: Schema | None = None
+        self._classified_count = 0
+        """The first series, whose `store.is_known` is set."""
         self.schema = schema
         self.index = SeriesIndex()
         self.store = SeriesStore(max_observation_count)
         self._gaps = SeriesStore(max_observation_count)
-        self._max_observation_count = max_observation_count
-        self._min_observation_count = min_observation_count
         self._max_observation_count = max_observation_count
         self._min_observation_count = min_observation_count
         self._is_stream = max_observation_count is not None
@@ -131,12 +131,12 @@ class SeriesDataset:
             self._cache.clear()
             rows = replace(rows[:0], table=rows.table.select([]))
         result = self.index.convert_rows(rows, self.schema)
-        self.store.reserve_series(len(self.index.encoded_keys))
+        self._reserve_series()
         return result
 
     def add_observations(self, observations: Observations) -> Mask:
         """See `SeriesStore.add_observations`."""
-        self.store.reserve_series(len(self.index.encoded_keys))
+        self._reserve_series()
         if self._max_observation_count and (count := len(self.index.encoded_keys)) > MAX_FULL_SERIES_COUNT:
             share = self._max_observation_count * MAX_FULL_SERIES_COUNT // count
             self.store.limit_count(max(share, self._min_observation_count))
@@ -150,6 +150,12 @@ class SeriesDataset:
                 self._unsorted_indices.append(series_index)
                 self.roles.members.setdefault(get_role_key(key), []).append(series_index)
         return is_new
+
+    def _reserve_series(self) -> None:
+        self.store.reserve_series(count := len(self.index.encoded_keys))
+        for series_index in range(self._classified_count, count) if self._known_names else ():
+            self.store.is_known[series_index] = self.index.get_key(series_index).column in self._known_names
+        self._classified_count = count
 
     def check_roles(self, observations: Observations, batch_count: int) -> None:
         """Raise the `SchemaError` of a metric whose role `observations` will contradict. None is added.
@@ -175,6 +181,8 @@ class SeriesDataset:
         preview.index, preview._time_table = self.index, self._time_table
         preview.roles = MetricRoles(self.index, preview._get_sample, notices, self._is_stream)
         preview.roles.decided = dict(self.roles.decided)
+        preview.store.reserve_series(count := self._classified_count)
+        preview.store.is_known[:count], preview._classified_count = self.store.is_known[:count], count
         preview.add_observations(self.store.export_observations(indices))
         preview.add_observations(observations.select(np.isin(observations.series_indices, indices)))
         return preview
@@ -182,7 +190,7 @@ class SeriesDataset:
     def extend_series(self, key: SeriesKey, times: FloatArray, values: FloatArray) -> None:
         """Add the observations that are before or after all that the series has."""
         (series_index,) = self.index.add_keys([key.encode()])
-        self.store.reserve_series(len(self.index.encoded_keys))
+        self._reserve_series()
         stored_times = self._get_sample(series_index).times
         is_outside = (times < stored_times.min(initial=np.inf)) | (times > stored_times.max(initial=-np.inf))
         indices, labels = np.full(len(times), series_index), np.zeros(len(times), np.uint32)
@@ -297,20 +305,16 @@ class SeriesDataset:
             self.add_observations(Observations(indices, points, file_labels))
 
     def _add_known_columns(self, series_index: int, series: Series) -> Series:
-        """Different values of one time are averaged, as a gauge's are."""
+        if self.store.revised_count:
+            self._notices.report_once(
+                f"known_columns {self._known_names} have several values for one id and time; the one that "
+                "was read last is used"
+            )
         known = {}
         for name in self._known_names:
             known_index = self.index.find_series(self.index.get_key(series_index)._replace(column=name))
             if known_index is not None and self.store.counts[known_index]:
                 times, values = self._get_sample(known_index)
-                starts = np.flatnonzero(np.diff(times, prepend=-np.inf))
-                if len(starts) < len(times):
-                    message = f"known column {name!r} has several values for one time, whose mean is used"
-                    self._notices.report_once(f"series {series.name}: {message}", message)
-                times, values = (
-                    times[starts],
-                    np.add.reduceat(values, starts) / np.diff(starts, append=len(times)),
-                )
                 has_table = self._time_table.scale is not None and not self._has_dates(times)
                 known[name] = self._time_table.convert_indices(times) if has_table else times, values
         return replace(series, known=known) if known else series

@@ -28,6 +28,10 @@ MAX_BATCH_ACTIVATION_COUNT = 1 << 21
 """Enough tokens for efficient products. Larger batches would take longer to fill the fleet's pipeline."""
 
 
+class MissingKnownValuesError(InvalidInputError):
+    """No series has its known columns for the whole horizon. Further rows can add them."""
+
+
 class ForecastRow(NamedTuple):
     series: str
     time: str
@@ -98,7 +102,7 @@ def iterate_groups(all_series: Iterable[Series], options: AnyWindowOptions) -> I
             yield SeriesGroup([item.name for item in group], [item.axis for item in group], latest, backtests)
     lacked = f"numbers in known_columns {list(planning.known_columns)} for all {options.horizon} next slots"
     if omitted_names and not has_group:
-        raise InvalidInputError(
+        raise MissingKnownValuesError(
             f"no series, such as {omitted_names[0]}, has {lacked}. Add rows with those times, ids and "
             "columns, and with empty values"
         )

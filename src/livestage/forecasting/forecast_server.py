@@ -34,6 +34,7 @@ class PublishedRefresh:
 
     def __init__(self, refresh: Refresh, stale_times: list[float], duration_s: float) -> None:
         self.refresh = refresh
+        self.stale_times = stale_times
         self.duration_s = duration_s
         self.items = {
             item.name: (item, end) for item, end in zip(refresh.forecasts, stale_times, strict=True)

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from livestage.feed.notices import Notices
 from livestage.feed.source import Position, Source
-from livestage.forecasting.batcher import MAX_RETAINED_OBSERVATIONS
+from livestage.forecasting.batcher import MAX_RETAINED_OBSERVATIONS, check_known_columns
 from livestage.forecasting.calibration import count_history_slots
 from livestage.forecasting.collector import SeriesCollector
 from livestage.forecasting.forecast import SeriesForecast
@@ -33,7 +33,15 @@ class LiveSeries:
         self._lock = threading.Lock()
         self._caught_up = threading.Event()
         self._error: Exception | None = None
-        threading.Thread(target=self._read_source, name="source", daemon=True).start()
+        self._is_closed = False
+        self._options = options
+        self._thread = threading.Thread(target=self._read_source, name="source", daemon=True)
+        self._thread.start()
+
+    def close(self) -> None:
+        """Wait for the source's next chunk or scan, and stop reading. A silent pipe has neither."""
+        self._is_closed = True
+        self._thread.join()
 
     def iterate_series(self, options: AnyWindowOptions) -> Iterator[Series]:
         """The first call waits for the source's existing rows. Reading pauses during the iteration."""
@@ -45,6 +53,7 @@ class LiveSeries:
                 f"an update has raised context_length to {options.context_length}, and needs {slot_count} "
                 f"values, but the series retain {self._slot_count}; start this command again"
             )
+        check_known_columns(options, self._options)
         with self._lock:
             if not self._collector.has_trainable_series():
                 raise LivestageError(f"{self._source.name} has no series that is long enough yet")
@@ -55,6 +64,8 @@ class LiveSeries:
         try:
             self._source.prepare_schema()
             for chunk in self._source.read_chunks(positions):
+                if self._is_closed:
+                    return
                 if chunk is None:
                     self._caught_up.set()
                     continue

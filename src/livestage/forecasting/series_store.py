@@ -3,6 +3,8 @@
 A series is a sorted set of (time, value). So adding an observation again changes nothing, and a late one is
 inserted. Each series has a contiguous segment of the arrays, with spare capacity at its end. No operation
 loops over observations or series in Python.
+
+A series of a known column has one value for each time instead, which a later observation replaces.
 """
 
 from typing import NamedTuple
@@ -16,6 +18,8 @@ MIN_SPARE_CAPACITY = 4
 SPARE_CAPACITY_DIVISOR = 8
 """A segment that moves, and an array that is replaced, get this fraction of their size as spare capacity."""
 MAX_MOVED_COUNT = 1 << 18
+_ANY_VALUE = -np.inf
+"""A point with this value precedes and matches every stored point of its time."""
 
 PointArray = NDArray[np.complex128]
 """Time + 1j * value. NumPy orders complex numbers by their real part, and then by their imaginary part."""
@@ -35,9 +39,16 @@ class Observations(NamedTuple):
 
 class SeriesStore:
     def __init__(self, max_count: int | None = None) -> None:
-        """With `max_count`, each series retains only that many of its latest observations."""
+        """With `max_count`, each series retains only that many of its latest observations.
+
+        Those of a known column count only up to the latest time of the other series.
+        """
         self.counts: IndexArray = np.zeros(0, np.int64)
         """Of the retained observations, by series index. It may be longer than the number of series."""
+        self.is_known: Mask = np.zeros(0, np.bool_)
+        """Whether a series is a known column's. The owner sets it before the series' first observation."""
+        self.revised_count = 0
+        """The observations of known columns that have replaced another value."""
         self.expired_count = 0
         """The added observations that were older than all retained ones of their full series."""
         self.max_count = max_count or np.iinfo(np.int64).max
@@ -46,6 +57,8 @@ class SeriesStore:
         self._points: PointArray = np.zeros(1, np.complex128)
         self._file_labels: LabelArray = np.zeros(1, np.uint32)
         self._allocated_count = 0
+        self._latest_time = -np.inf
+        """Of the series that are not known columns."""
 
     def reserve_series(self, series_count: int) -> None:
         """Make the series indices below `series_count` valid."""
@@ -54,6 +67,7 @@ class SeriesStore:
             self.counts, self._starts, self._capacities = (
                 np.pad(array, padding) for array in (self.counts, self._starts, self._capacities)
             )
+            self.is_known = np.pad(self.is_known, padding)
 
     def limit_count(self, max_count: int) -> None:
         """From now on, each series retains at most its latest `max_count` observations."""
@@ -85,19 +99,41 @@ class SeriesStore:
         )
 
     def mark_stored(self, observations: Observations) -> Mask:
-        return self._find_offsets(observations)[1]
+        """An observation of a known column is stored if its time is, with any value."""
+        return self._find_offsets(self._mask_known_values(observations))[1]
 
     def add_observations(self, observations: Observations) -> Mask:
         """Mark the observations that were new and are retained. Of equal ones, that is the first."""
-        order = _sort_observations(observations)
-        items = observations.select(order)
+        is_known, items = self.is_known[observations.series_indices], self._mask_known_values(observations)
+        self._latest_time = observations.points.real.max(where=~is_known, initial=self._latest_time)
+        items = items.select(order := _sort_observations(items))
         offsets, is_repeat = self._find_offsets(items)
         is_repeat[1:] |= (np.diff(items.series_indices) == 0) & (items.points[1:] == items.points[:-1])
         is_retained = self._insert_observations(items.select(~is_repeat), offsets[~is_repeat])
         self.expired_count += int(np.count_nonzero(~is_retained))
         is_new = np.zeros(len(order), np.bool_)
         is_new[order[~is_repeat]] = is_retained
+        self.replace_known_values(observations.select(is_known))
         return is_new
+
+    def replace_known_values(self, observations: Observations) -> None:
+        """Give each stored time the last value that `observations`, all of known columns, have for it."""
+        if not len(observations.points):
+            return
+        offsets, is_stored = self._find_offsets(self._mask_known_values(observations))
+        indices = (self._starts[observations.series_indices] + offsets)[is_stored]
+        order = np.argsort(indices, kind="stable")
+        indices, values = indices[order], observations.points.imag[is_stored][order]
+        is_first, is_last = np.diff(indices, prepend=-1) != 0, np.diff(indices, append=-1) != 0
+        earlier = np.where(is_first, self._points.imag[indices], np.roll(values, 1))
+        self.revised_count += int(np.count_nonzero((earlier != values) & (earlier != _ANY_VALUE)))
+        self._points.imag[indices[is_last]] = values[is_last]
+
+    def _mask_known_values(self, observations: Observations) -> Observations:
+        if not (is_known := self.is_known[observations.series_indices]).any():
+            return observations
+        values = np.where(is_known, _ANY_VALUE, observations.points.imag)
+        return observations._replace(points=create_points(observations.points.real, values))
 
     def _find_offsets(self, observations: Observations) -> tuple[IndexArray, Mask]:
         """Return the number of smaller points in each observation's series, and whether it is stored."""
@@ -112,7 +148,8 @@ class SeriesStore:
             low[active[is_after]], high[active[~is_after]] = middle[is_after] + 1, middle[~is_after]
             active = active[low[active] < high[active]]
         is_stored = np.zeros(len(points), np.bool_)
-        is_stored[late] = self._points[starts[late] + low[late]] == points[late]
+        found, points = self._points[starts[late] + low[late]], points[late]
+        is_stored[late] = (found == points) | ((found.real == points.real) & (points.imag == _ANY_VALUE))
         return low, is_stored
 
     def _insert_observations(self, items: Observations, offsets: IndexArray) -> Mask:
@@ -137,6 +174,12 @@ class SeriesStore:
 
     def _evict_observations(self, series: IndexArray) -> IndexArray:
         evicted_counts = np.maximum(self.counts[series] - self.max_count, 0)
+        if len(known := np.flatnonzero(self.is_known[series] & (evicted_counts > 0))):
+            limits = np.full(len(known), complex(self._latest_time, np.inf))
+            past_counts, _ = self._find_offsets(
+                Observations(series[known], limits, np.zeros(len(known), np.uint32))
+            )
+            evicted_counts[known] = np.maximum(past_counts - self.max_count, 0)
         self.counts[series] -= evicted_counts
         self._starts[series] += evicted_counts
         self._capacities[series] -= evicted_counts

@@ -312,6 +312,8 @@ class Identifier:
             own_name = earlier_names[0] if len(earlier_names) == 1 else last_name
             return remove_compression_suffix(name) == remove_compression_suffix(own_name)
         if not self._rules.is_strict:
+            if name == last_name and name in self._records and name not in earlier_names:
+                return False  # The file has earlier rows again, which undo a revision of known values.
             # A file's stem can be the id of its series, so equal files with other stems are other data.
             is_same_stem = self.rotations.get_stem(name) == self.rotations.get_stem(last_name)
             return is_same_stem or (holders[0] == name and self._is_related(name, partition))
