@@ -46,6 +46,11 @@ the update. It adds four round trips to its stage's median member, and the queue
 After each commit, the leader puts the fastest holders into the first slots. It leaves a leading holder out if a second shard on
 another is 15% faster. Holders without a leading shard still compute one, so their estimates stay current.
 
+**Two members share their round trip.** Each probes at its step's start. For the later of two replicas, that is when streams fill both links, so it
+measured 0.8 s for a link of 3 ms, lost its shard, and steps on saturated links took 7 s instead of 2.2. The shortest of all polls did not help, nor did the
+sum of the shortest one-way times, since both ends had a queue. Each poll now carries its sender's measurement, and the shorter one counts. Still open:
+the estimate for a second shard omits its load on the link, so a holder that is dropped for another reason slows such a job (3 steps in 30 s, where `e2b74d0c` made 8).
+
 **Fast servers are shared among the stages.** A server is slow if its median over one to five minutes is twice the time of its
 stage's fastest holder. A stage that has fewer fast members than its share, and than commits wait for, takes a fast spare or a member
 of a stage with more. It gives up a slow one. The count of fast members only becomes more even, so the moves end.

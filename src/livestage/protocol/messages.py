@@ -484,6 +484,8 @@ class GradientPoll(Message, frozen=True):
     """Returned in the answer, which then shows whether it precedes the sender's newest requests."""
     send_time: float = 0.0
     """Returned in the answer."""
+    round_trip_s: float | None = None
+    """The sender's recent shortest one to the recipient."""
 
 
 class GradientInventory(Message, frozen=True):

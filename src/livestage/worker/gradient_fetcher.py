@@ -184,8 +184,12 @@ class GradientFetcher:
     def _send_polls(self, plan: _Plan, names: Collection[str]) -> None:
         outbox = self._context.outbox
         for name in names:
+            round_trip_s = self._context.speed_meter.get_round_trip_s(name)
             outbox.send(
-                name, GradientPoll(self._context.stage, *plan.attempt[:2], self._request_count, outbox.now)
+                name,
+                GradientPoll(
+                    self._context.stage, *plan.attempt[:2], self._request_count, outbox.now, round_trip_s
+                ),
             )
 
     def _is_avoided(self, name: str) -> bool:

@@ -69,6 +69,7 @@ class GradientServer:
         elif sender in self._members:
             parts = tuple(_list_parts(sender, message, view, outputs))
             outbox = self._context.outbox
+            self._context.speed_meter.record_poll(sender, message)
             outbox.send(
                 sender,
                 GradientInventory(message.step, message.request_count, message.send_time, outbox.now, parts),

@@ -5,7 +5,13 @@ import statistics
 from collections import deque
 from collections.abc import Collection
 
-from livestage.protocol.messages import Direction, GradientInventory, GradientPayload, StreamPayload
+from livestage.protocol.messages import (
+    Direction,
+    GradientInventory,
+    GradientPayload,
+    GradientPoll,
+    StreamPayload,
+)
 from livestage.protocol.records import REDUCTION_SIZE, StepSpec
 from livestage.protocol.schedule import get_shard_microbatches
 from livestage.protocol.speeds import HolderSpeed
@@ -43,6 +49,7 @@ class SpeedMeter:
         self._pieces, self._loads, self._updates, self._queue = (_CallMean() for _ in range(4))
         self._slice_count, self._microbatch_count = 0, 0
         self._round_trips_s: dict[str, deque[float]] = {}
+        self._reported_round_trips_s: dict[str, float] = {}
         self._probe_time = -math.inf
         self._shortest_transits_s: dict[str, float] = {}
         self._longest_transits_s: dict[type, dict[str, float]] = {StreamPayload: {}, GradientPayload: {}}
@@ -53,7 +60,13 @@ class SpeedMeter:
         """Return `None` before the first pass. A holder that never ends its shard has the slowest passes."""
         if not self._microbatch_count:
             return None
-        round_trip_s = statistics.median_low([*map(min, self._round_trips_s.values())] or [0.0])
+        round_trip_s = statistics.median_low(
+            [
+                min(*times_s, self._reported_round_trips_s.get(name, math.inf))
+                for name, times_s in self._round_trips_s.items()
+            ]
+            or [0.0]
+        )
         speed = HolderSpeed(
             self._estimate_passes_s() + self._weight_gradients.duration_s,
             self._pieces.duration_s,
@@ -107,6 +120,15 @@ class SpeedMeter:
         self._record_transit(sender, now - message.send_time)
         if message.request_time == self._probe_time:
             self._round_trips_s.setdefault(sender, deque(maxlen=2)).append(now - message.request_time)
+
+    def get_round_trip_s(self, name: str) -> float | None:
+        """Return this worker's own measurement, so that none circulates between two members."""
+        return min(self._round_trips_s.get(name, ()), default=None)
+
+    def record_poll(self, sender: str, message: GradientPoll) -> None:
+        """The later of two members probes while streams fill their links, and the earlier one before that."""
+        if message.round_trip_s is not None:
+            self._reported_round_trips_s[sender] = message.round_trip_s
 
     def _estimate_passes_s(self) -> float:
         forward_s, backward_s = (mean.duration_s for mean in self._passes.values())
