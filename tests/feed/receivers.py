@@ -112,6 +112,7 @@ def feed_source(
     predecessors=(),
     notices=None,
     schema=None,
+    steps_per_second=None,
     **keys,
 ):
     """Return the batcher and the notices. `predecessors` has state directories and last sequence numbers."""
@@ -127,6 +128,7 @@ def feed_source(
         ),
         ResumeOptions(should_discard, should_forget, cluster.iterate_cursors),
         [(directory / STATE_NAME, sequence) for directory, sequence in directories],
+        steps_per_second,
     )
     with open_state(options.state_paths) as state:
         submitter = Submitter(cluster, "test", notices.append, timeout_s=timeout_s)

@@ -1,6 +1,7 @@
 """A user's own `Source` gets exactly-once submission from its positions alone."""
 
 import contextlib
+import re
 
 import numpy as np
 import pyarrow as pa
@@ -13,7 +14,10 @@ from livestage.feed.source import Chunk, Position
 from livestage.feed.state import FeedState
 from livestage.feed.stream import ResumeOptions
 from livestage.feed.submission import Submitter
+from livestage.protocol.errors import InvalidInputError
+from tests.commands import ROOT
 from tests.feed.receivers import CrashError, FakeCluster, create_test_batcher
+from tests.feed.servers import feed_through_crashes, feed_url
 
 
 class TopicSource:
@@ -53,3 +57,31 @@ def test_partitions_with_offsets_are_fed_once_through_crashes(tmp_path, has_stat
             )
             stream.run(submitter.resumed_cursor)
     assert sorted(cluster.list_values()) == list(range(200))
+
+
+@pytest.fixture
+def write_reader(tmp_path, monkeypatch):
+    """Return a function that makes the manual's example importable, with a replacement in its code."""
+    code = re.search(r"(?s)```python\n(.*?)```", (ROOT / "docs" / "sources.md").read_text())[1]
+    monkeypatch.syspath_prepend(tmp_path)
+
+    def write_module(name, old="", new=""):
+        (tmp_path / f"{name}.py").write_text(code.replace(old, new))
+        return f"python://{name}/Squares"
+
+    return write_module
+
+
+def test_reader_of_the_manual_is_fed_once_through_crashes(write_reader):
+    assert feed_through_crashes(write_reader("squares"), cluster := FakeCluster(0.15), None)
+    assert cluster.list_values() == [index**2 for index in range(100)]
+
+
+def test_reader_that_ignores_its_position_repeats_no_row(write_reader):
+    url = write_reader("repeated_squares", "range(start, 100)", "range(100)")
+    feed_url(url, cluster := FakeCluster())
+    with pytest.raises(InvalidInputError, match="offset is 1, expected more than 100"):
+        feed_url(url, cluster)
+    with pytest.raises(InvalidInputError, match="cannot load the source"):
+        feed_url(f"{url}2", cluster)
+    assert len(cluster.batches) == 25

@@ -8,6 +8,7 @@ import typer
 from livestage.cli.csv_options import DEFAULT_SCHEMA, add_csv_options
 from livestage.cli.options import JsonOption, WindowJobOption
 from livestage.cli.output import print_json
+from livestage.feed.locations import parse_location
 from livestage.feed.notices import Notices
 from livestage.feed.schema import Schema
 
@@ -23,7 +24,7 @@ app = typer.Typer()
 def evaluate_snapshot(
     snapshot: Annotated[Path, typer.Argument(help="An export of the built-in forecaster or a WindowModel.")],
     data: Annotated[
-        Path | None,
+        str | None,
         typer.Option(help="A CSV file or a directory of them. Default: synthetic traffic from --seed."),
     ] = None,
     train_fraction: Annotated[
@@ -47,7 +48,7 @@ def evaluate_snapshot(
 
     forecaster = load_forecaster(snapshot, job)
     stated_schema = state_known_columns(stated_schema, forecaster.options)
-    all_series = generate_traffic(seed) if data is None else load_series(data, stated_schema)
+    all_series = generate_traffic(seed) if data is None else load_series(parse_location(data), stated_schema)
     evaluation = evaluate_forecaster(forecaster, all_series, train_fraction)
     if is_json:
         print_json(evaluation)

@@ -1,4 +1,4 @@
-"""`livestage feed`: submits batches from a CSV file, a directory or standard input."""
+"""`livestage feed`: submits batches from files, standard input or a URL."""
 
 import contextlib
 import dataclasses
@@ -17,6 +17,7 @@ from livestage.cli.csv_options import DEFAULT_SCHEMA, add_csv_options
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import print_json
 from livestage.feed.files.names import remove_compression_suffix
+from livestage.feed.locations import SOURCE_HELP, Location, parse_location
 from livestage.feed.notices import Notices, print_notice
 from livestage.feed.schema import Schema
 from livestage.protocol.api import PRODUCER_PATTERN, ProducerResponse
@@ -35,6 +36,7 @@ STEPS_MARKER_SUFFIX = ".steps"
 """An empty file that records a `--steps` producer for `check_resubmission`."""
 PRODUCER_SUFFIXES = (".sqlite", ".jsonl", STEPS_MARKER_SUFFIX)
 PROGRESS_INTERVAL_S = 2.0
+MAX_STEPS_PER_SECOND = 1000
 
 app = typer.Typer()
 
@@ -75,10 +77,11 @@ class ProgressPrinter:
     def __init__(self) -> None:
         self._next_print_time = 0.0
 
-    def print_progress(self, progress: "FeedProgress") -> None:
+    def print_progress(self, progress: "FeedProgress", lag: str | None) -> None:
         if time.monotonic() >= self._next_print_time:
             self._next_print_time = time.monotonic() + PROGRESS_INTERVAL_S
-            print_notice(f"batch {progress.last_sequence} is step {progress.last_step}")
+            suffix = f", and the source's lag is {lag}" if lag else ""
+            print_notice(f"batch {progress.last_sequence} is step {progress.last_step}{suffix}")
 
 
 def parse_batch_range(text: str) -> tuple[int, int]:
@@ -87,9 +90,10 @@ def parse_batch_range(text: str) -> tuple[int, int]:
     return int(match[1]), int(match[2])
 
 
-def get_default_producer(source: Path, is_fixed: bool) -> str:
+def get_default_producer(source: Location, is_fixed: bool) -> str:
     """Use only the source's last name, so that data that is moved or compressed is not fed twice."""
-    name = "stdin" if str(source) == "-" else remove_compression_suffix(Path(os.path.abspath(source)).name)
+    name = Path(os.path.abspath(source)).name if isinstance(source, Path) else source.name
+    name = "stdin" if str(source) == "-" else remove_compression_suffix(name)
     return f"{'steps' if is_fixed else 'feed'}-{re.sub(r'[^A-Za-z0-9._-]', '_', name)}"[:64]
 
 
@@ -210,11 +214,9 @@ def create_job_batcher(
 @app.command()
 @add_csv_options
 def feed_batches(
-    source: Annotated[
-        Path | None, typer.Argument(help="A CSV file, a directory of them, or - for standard input.")
-    ] = None,
+    source: Annotated[str | None, typer.Argument(help=SOURCE_HELP)] = None,
     config: ConfigOption = None,
-    data: Annotated[Path | None, typer.Option(help="The source, as an option.")] = None,
+    data: Annotated[str | None, typer.Option(help="The source, as an option.")] = None,
     follow: Annotated[
         bool, typer.Option("--follow", "-f", help="Keep reading new rows and new files.")
     ] = False,
@@ -223,7 +225,7 @@ def feed_batches(
     ] = None,
     train_fraction: Annotated[float, typer.Option(help="With --steps: use only this leading share.")] = 1.0,
     rows_per_batch: Annotated[
-        int | None, typer.Option(min=1, help="CSV rows per batch. Default: the rows of the example batch.")
+        int | None, typer.Option(min=1, help="Rows per batch. Default: the rows of the example batch.")
     ] = None,
     earlier_batches: Annotated[
         list[str] | None,
@@ -233,6 +235,10 @@ def feed_batches(
     ] = None,
     seed: Annotated[int, typer.Option(min=0, help="Forecaster: the seed that draws the windows.")] = 0,
     period: Annotated[float, typer.Option(min=0, max=86400, help="Minimum seconds between batches.")] = 0.0,
+    steps_per_second: Annotated[
+        float | None,
+        typer.Option(help="Forecaster, with --follow: draw batches at this rate, however many rows arrive."),
+    ] = None,
     timeout: Annotated[
         float | None, typer.Option(min=1, help="Fail if a batch is blocked this many seconds. Default: wait.")
     ] = None,
@@ -272,7 +278,7 @@ def feed_batches(
     stated_schema: Schema = DEFAULT_SCHEMA,
     is_json: JsonOption = False,
 ) -> None:
-    """Submit batches made from CSV rows. Run it again to resume, with no batch repeated or skipped."""
+    """Submit batches made from rows. Run it again to resume, with no batch repeated or skipped."""
     from livestage.feed.files.csv_input import ReadOptions
     from livestage.feed.files.identity import Declarations
     from livestage.feed.files.opening import check_path, open_source
@@ -285,11 +291,18 @@ def feed_batches(
     from livestage.protocol.config_files import load_config
     from livestage.protocol.job import JobConfig
 
-    path = source or data
-    if path is None or (source and data):
-        raise InvalidInputError("expected one source: a CSV file, a directory, or - for standard input")
+    if not (text := source or data) or (source and data):
+        raise InvalidInputError("expected one source: a file, a directory, a URL, or - for standard input")
+    path = parse_location(text)
     if follow and steps:
         raise InvalidInputError(f"--steps {steps} needs all data first, so it excludes --follow")
+    if steps_per_second is not None and not (
+        follow and 0 < steps_per_second <= MAX_STEPS_PER_SECOND and not (rows_per_batch or period)
+    ):
+        raise InvalidInputError(
+            f"--steps-per-second is {steps_per_second}, expected a value in (0, {MAX_STEPS_PER_SECOND}] with "
+            "--follow, and without --rows-per-batch and --period"
+        )
     if not 0 < train_fraction <= 1 or (train_fraction != 1 and not steps):
         raise InvalidInputError(
             f"--train-fraction is {train_fraction}, expected a value in (0, 1] with --steps"
@@ -332,7 +345,7 @@ def feed_batches(
         stated_schema = batcher.extend_schema(stated_schema)
         proposer = select_proposer(batcher, stated_schema, job)
         state = resources.enter_context(open_state([] if steps else state_paths))
-        on_progress = ProgressPrinter().print_progress if client else lambda _: None
+        on_progress = ProgressPrinter().print_progress if client else lambda *_: None
         submitter = Submitter(receiver, producer, print_notice, period, timeout, on_progress)
         if client is not None:
             tracker = ModelTracker(manifest, client.get_current_manifest, batcher, create_batcher)
@@ -354,7 +367,7 @@ def feed_batches(
         else:
             declarations = Declarations(tuple(new_file or ()), tuple(continue_file or ()))
             reading = ReadOptions(proposer, follow, declarations)
-            options = StreamOptions(stated_schema, reading, resume_options, state_paths)
+            options = StreamOptions(stated_schema, reading, resume_options, state_paths, steps_per_second)
             stream = feed_stream(path, batcher, submitter, state, options)
             if row_count := stream.finish_run():
                 print_notice(f"the last {row_count} rows await a full batch of {batcher.rows_per_batch}")

@@ -17,6 +17,7 @@ from livestage.cli.csv_options import DEFAULT_SCHEMA, add_csv_options
 from livestage.cli.options import ConfigOption, WindowJobOption, create_client
 from livestage.cli.output import escape_text
 from livestage.cli.repetition import run_periodically
+from livestage.feed.locations import SOURCE_HELP, Location, parse_location
 from livestage.feed.notices import Notices, print_notice
 from livestage.feed.schema import Schema
 from livestage.protocol.errors import InvalidInputError, LivestageError
@@ -38,7 +39,7 @@ class Precision(enum.StrEnum):
 @app.command()
 @add_csv_options
 def write_forecast(
-    data: Annotated[Path, typer.Option(help="A CSV file, a directory of them, or - for standard input.")],
+    source: Annotated[str, typer.Option("--data", help=SOURCE_HELP)],
     snapshot: Annotated[
         Path | None,
         typer.Argument(
@@ -101,7 +102,7 @@ def write_forecast(
     tls_options["--tls-client-authority"] = tls_client_authority
     _require_option("--listen", listen is not None, tls_options)
     _require_option("--tls-certificate and --tls-key", bool(tls_certificate and tls_key), tls_options)
-    check_path(data)
+    check_path(data := parse_location(source))
     if output is not None:
         _check_output(output, data, follow)
     if snapshot is not None:
@@ -143,17 +144,18 @@ def _require_option(requirement: str, is_met: bool, options: Mapping[str, object
         raise InvalidInputError(f"{names[0]} needs {requirement}")
 
 
-def _check_output(output: Path, data: Path, follow: bool) -> None:
-    if output.exists() and data.exists() and output.samefile(data):
+def _check_output(output: Path, data: Location, follow: bool) -> None:
+    if isinstance(data, Path) and output.exists() and data.exists() and output.samefile(data):
         raise InvalidInputError(f"--output is {str(output)!r}, which would overwrite --data")
-    if follow and data.is_dir() and output.resolve().is_relative_to(data.resolve()):
+    directory = data.resolve() if isinstance(data, Path) and data.is_dir() else None
+    if follow and directory and output.resolve().is_relative_to(directory):
         raise InvalidInputError(f"--output is {str(output)!r}, inside --data, which would read it as series")
     if output.is_dir() or not output.parent.is_dir():
         raise InvalidInputError(f"--output is {str(output)!r}, expected a file in an existing directory")
 
 
 def _forecast_from_snapshot(
-    snapshot: Path, job: Path | None, precision: Precision, data: Path, schema: Schema
+    snapshot: Path, job: Path | None, precision: Precision, data: Location, schema: Schema
 ) -> bytes:
     from livestage.forecasting.collector import load_collector
     from livestage.forecasting.evaluation import load_forecaster
@@ -168,7 +170,7 @@ def _forecast_from_snapshot(
 
 def _follow_source(
     forecaster: "FleetForecaster",
-    data: Path,
+    data: Location,
     schema: Schema,
     output: Path | None,
     server: "ForecastServer | None",

@@ -1,7 +1,6 @@
 """`livestage validate`."""
 
 import re
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -11,6 +10,7 @@ from livestage.cli.feed import create_job_batcher, select_proposer
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import escape_text, print_json
 from livestage.cli.repetition import run_periodically
+from livestage.feed.locations import SOURCE_HELP, Location, parse_location
 from livestage.feed.notices import Notices, print_notice
 from livestage.feed.schema import Schema
 from livestage.protocol.errors import InvalidInputError
@@ -19,14 +19,14 @@ from livestage.protocol.job import JobManifest
 app = typer.Typer()
 
 
-def get_default_name(source: Path) -> str:
+def get_default_name(source: Location) -> str:
     return re.sub(r"[^A-Za-z0-9._-]", "_", source.name).lstrip("._-")[:64] or "validation"
 
 
 @app.command()
 @add_csv_options
 def validate_model(
-    source: Annotated[Path, typer.Argument(help="A CSV file, a directory of them, or - for standard input.")],
+    source: Annotated[str, typer.Argument(help=SOURCE_HELP)],
     config: ConfigOption = None,
     every_s: Annotated[
         float | None,
@@ -57,13 +57,13 @@ def validate_model(
 
     if not 0 <= train_fraction < 1:
         raise InvalidInputError(f"--train-fraction is {train_fraction}, expected a value in [0, 1)")
-    check_path(source)
+    check_path(location := parse_location(source))
 
     def build_batches(manifest: JobManifest) -> list[bytes]:
         has_earlier_model = bool(manifest.revision or client.get_predecessor_job_ids())
         batcher = create_job_batcher(manifest.config, rows_per_batch, seed, Notices(), has_earlier_model)
         proposer = select_proposer(batcher, stated_schema, manifest.config)
-        rows = open_source(source, batcher.extend_schema(stated_schema), batcher.notices, proposer)
+        rows = open_source(location, batcher.extend_schema(stated_schema), batcher.notices, proposer)
         return batcher.build_validation_batches(rows, train_fraction, batch_count)
 
     manifest: JobManifest
@@ -79,7 +79,7 @@ def validate_model(
     def validate_once() -> None:
         result = client.validate_model(
             refresh_batches,
-            get_default_name(source) if name is None else name,
+            get_default_name(location) if name is None else name,
             timeout_s=timeout_s,
             on_retry=lambda cause: print_notice(f"repeating the validation: {escape_text(cause)}"),
         )

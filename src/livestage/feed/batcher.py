@@ -50,6 +50,9 @@ class SeriesCursor(NamedTuple):
 class SeriesBatcher(Batcher):
     """For rows with a key. Adding a row again changes nothing, so the feed may repeat rows."""
 
+    is_paced = False
+    """Rows make no batch due. The feed calls `draw_paced_batch` instead."""
+
     @abc.abstractmethod
     def load_fixed_batches(self, source: Source, train_fraction: float) -> Callable[[int], bytes]:
         """Read all of `source`. Return a function that builds the batch of a sequence number."""
@@ -67,6 +70,10 @@ class SeriesBatcher(Batcher):
 
         The feed submits a batch before it takes the next.
         """
+
+    @abc.abstractmethod
+    def draw_paced_batch(self, sequence: int) -> tuple[BatchBuilder, SeriesCursor] | None:
+        """Return a batch from all rows so far, or `None` if they are too few."""
 
     @abc.abstractmethod
     def add_submitted_rows(self, rows: Rows, schema: Schema) -> None:

@@ -27,7 +27,7 @@ from msgspec import structs
 from livestage.feed.batcher import Batcher, SeriesBatcher, SeriesCursor
 from livestage.feed.csv_reader.times import NUMERIC_FORMATS
 from livestage.feed.cursors import Cursor, PositionTable, WindowsCursor, encode_cursor
-from livestage.feed.files.access import ListedFile, list_files, open_file, read_start
+from livestage.feed.files.access import ListedFile, open_file, read_start
 from livestage.feed.files.file_source import FileSource
 from livestage.feed.files.identity import create_partition, get_key
 from livestage.feed.files.names import Rotations, get_stem
@@ -265,7 +265,7 @@ class Migration:
     def _compare_batches(self, batcher: RowBatcher) -> None:
         """Without a read log, the job confirms the batches of the files in their present order."""
         queue = ChunkQueue(self._source.read_chunks(positions := dict[str, Position]()))
-        is_directory = isinstance(self._source, FileSource) and self._source.path.is_dir()
+        is_directory = isinstance(self._source, FileSource) and Path(self._source.name).is_dir()
         for sequence in range(1, self._sequence + 1):
             chunks = []
             for chunk in queue.take_rows(batcher.rows_per_batch):
@@ -346,7 +346,7 @@ class Migration:
             raise _create_changed_error(source.name, logged)
 
     def _continue_files(self, source: FileSource, logged_files: Sequence[LoggedFile]) -> None:
-        files, declarations = list_files(source.path, source.notices), source.options.declarations
+        files, declarations = source.list_files(), source.options.declarations
         self._rotations = Rotations([*files, *(logged.name for logged in logged_files)])
         groups = self._rotations.sort_names(files)
         inode_names = {file.signature.inode: name for name, file in files.items()}

@@ -1,4 +1,4 @@
-"""Runs a producer's stream from a path: it opens the state file, settles the schema, and resumes."""
+"""Runs a producer's stream from its source: it opens the state file, settles the schema, and resumes."""
 
 import contextlib
 import csv
@@ -12,16 +12,20 @@ from livestage.feed.batcher import Batcher, SeriesBatcher
 from livestage.feed.files.access import escape_name
 from livestage.feed.files.csv_input import ReadOptions
 from livestage.feed.files.opening import create_source
+from livestage.feed.files.pipe_source import PipeSource
+from livestage.feed.locations import Location
 from livestage.feed.migration import Migration
+from livestage.feed.records.record_source import RecordSource
 from livestage.feed.row_stream import RowStream
 from livestage.feed.rows import RejectedRow
 from livestage.feed.schema import Schema
 from livestage.feed.schema_options import list_stated_keys, merge_schemas
 from livestage.feed.series_stream import SeriesStream
-from livestage.feed.source import Source
+from livestage.feed.source import Source, SourceChangedError
 from livestage.feed.state import FeedState
 from livestage.feed.stream import ResumeOptions, Stream
 from livestage.feed.submission import Submitter
+from livestage.protocol.errors import InvalidInputError
 
 REJECTED_ROWS_SUFFIX = ".rejected.csv"
 
@@ -32,6 +36,7 @@ class StreamOptions(NamedTuple):
     resume: ResumeOptions = ResumeOptions()
     state_paths: Sequence[tuple[Path, int | None]] = ()
     """The producer's state file in this job, and then in each predecessor with its last sequence number."""
+    steps_per_second: float | None = None
 
 
 def open_state(state_paths: Sequence[tuple[Path, int | None]]) -> FeedState:
@@ -41,7 +46,7 @@ def open_state(state_paths: Sequence[tuple[Path, int | None]]) -> FeedState:
 
 
 def feed_stream(
-    path: Path, batcher: Batcher, submitter: Submitter, state: FeedState, options: StreamOptions
+    path: Location, batcher: Batcher, submitter: Submitter, state: FeedState, options: StreamOptions
 ) -> Stream:
     """Return when the source has ended."""
     stored, records = state.properties.schema, state.index.records
@@ -50,7 +55,7 @@ def feed_stream(
         state.index.earlier_schemas += [stored] * (stored not in state.index.earlier_schemas)
         records.update({name: structs.replace(record, signature=None) for name, record in records.items()})
     state.properties.stated_keys |= list_stated_keys(options.stated_schema)
-    source_path = escape_name(str(path.absolute()))
+    source_path = escape_name(str(path.absolute() if isinstance(path, Path) else path))
     if state.is_inherited and source_path != state.properties.source_path:
         records.clear()  # A successor's new input may reuse the names of the old one.
     state.properties.source_path = source_path
@@ -58,10 +63,21 @@ def feed_stream(
     on_rejected = create_rejection_writer(rejected_path) if rejected_path else None
     reading = options.reading._replace(is_schema_proposed=schema == stored, on_rejected=on_rejected)
     source = create_source(path, schema, batcher.notices, reading._replace(is_stream=True), state.index)
-    migration = Migration(source, batcher, submitter, state)
-    cursor = submitter.resumed_cursor or migration.find_cursor(options.state_paths)
-    source.is_fed_earlier = migration.is_absent_file
+    submitter.describe_lag, cursor = source.describe_lag, submitter.resumed_cursor
+    if isinstance(path, Path) and not isinstance(source, RecordSource):
+        migration = Migration(source, batcher, submitter, state)
+        cursor = cursor or migration.find_cursor(options.state_paths)
+        source.is_fed_earlier = migration.is_absent_file
+    elif cursor is None and submitter.progress.last_sequence:
+        raise SourceChangedError(f"the last batch of producer {submitter.progress.producer!r} has no cursor")
     stream = create_stream(source, batcher, submitter, state, options.resume)
+    if options.steps_per_second is not None:
+        if not isinstance(stream, SeriesStream) or isinstance(source, PipeSource):
+            raise InvalidInputError(
+                "--steps-per-second needs a model that takes windows of series, and a source other than a "
+                "pipe. Limit the rate with --period instead"
+            )
+        stream.pace_batches(options.steps_per_second)
     stream.run(cursor)
     return stream
 

@@ -3,6 +3,7 @@
 The state file has the observations as of some chunk, and the chunks after it.
 """
 
+import time
 from collections.abc import Iterator
 
 from livestage.feed.batcher import BatchBuilder, SeriesBatcher, SeriesCursor
@@ -17,6 +18,13 @@ MAX_CHUNK_RATIO = 1.0
 """The observations are written again once the chunks exceed `MIN_CHUNK_BYTES` and this multiple of them."""
 CHUNK_OVERHEAD_BYTES = 1 << 12
 """Limits the number of small chunks that a restart adds."""
+MAX_PACING_DEBT_S = 30.0
+"""The batches of this much time that was spent on reading or waiting are made up for."""
+MAX_PACING_RUN_S = 2.0
+"""After submitting for this long, the feed reads again, however slow the job is."""
+IDLE_INTERVAL_COUNT = 3
+MIN_IDLE_S = 900.0
+"""Pacing pauses after this long without a new row, and at least `IDLE_INTERVAL_COUNT` intervals."""
 
 
 class SeriesStream(Stream):
@@ -27,6 +35,13 @@ class SeriesStream(Stream):
         self._stored_chunks: list[tuple[int, str]] = []
         self._chunk_bytes = self._series_bytes = 0
         self._reported_row_count = 0
+        self._step_period_s = 0.0
+        self._due_time: float | None = None
+        self._paced_row_count, self._last_row_time = 0, time.monotonic()
+
+    def pace_batches(self, steps_per_second: float) -> None:
+        """Make batches due by the clock instead of by rows. It precedes `run`."""
+        self._step_period_s, self.batcher.is_paced = 1 / steps_per_second, True
 
     def finish_run(self) -> int:
         self.batcher.report_unused_data()
@@ -98,3 +113,24 @@ class SeriesStream(Stream):
         if (row_count := self.batcher.get_cursor().row_count) > 2 * self._reported_row_count:
             self._reported_row_count = row_count
             self.batcher.report_unused_data()
+        if self.batcher.is_paced:
+            self._submit_paced_batches(row_count)
+
+    def _submit_paced_batches(self, row_count: int) -> None:
+        """A source that has stopped must stop the training too, which would overfit and hide the outage."""
+        now = time.monotonic()
+        if row_count != self._paced_row_count:
+            self._paced_row_count, self._last_row_time = row_count, now
+        idle_s = max(MIN_IDLE_S, IDLE_INTERVAL_COUNT * (self._source.schema.interval or 0))
+        due_time = now if self._due_time is None else max(self._due_time, now - MAX_PACING_DEBT_S)
+        self._due_time = None
+        if now - self._last_row_time > idle_s:
+            message = f"pausing, since {self._source.name} has had no new row for {idle_s:.0f} s"
+            self._notices.report_once(message, ("pause", row_count))
+            return
+        while due_time <= now and time.monotonic() < now + MAX_PACING_RUN_S:
+            if (batch := self.batcher.draw_paced_batch(self._submitter.progress.last_sequence + 1)) is None:
+                return
+            self._submit_batches(iter([batch]))
+            due_time += self._step_period_s
+        self._due_time = due_time

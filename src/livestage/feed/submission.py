@@ -49,7 +49,7 @@ class Submitter:
         report: Reporter,
         period_s: float = 0.0,
         timeout_s: float | None = None,
-        on_progress: Callable[[FeedProgress], None] = lambda _: None,
+        on_progress: Callable[[FeedProgress, str | None], None] = lambda *_: None,
     ) -> None:
         response = receiver.get_producer(producer)
         self.progress = FeedProgress(producer, response.last_sequence, response.last_sequence)
@@ -57,6 +57,8 @@ class Submitter:
         """`None` without an earlier batch, or if that is from a release without cursors."""
         self.refresh_model: Callable[[float], bool] = lambda _: False
         """Precedes each attempt at a new batch. Takes a timeout, and returns whether the job was updated."""
+        self.describe_lag: Callable[[], str | None] = lambda: None
+        """Its result is the second argument of `on_progress`."""
         self._report = report
         self._receiver = receiver
         self._period_s = period_s
@@ -92,7 +94,7 @@ class Submitter:
         sequence = progress.last_sequence + 1
         progress.last_step = self._repeat_attempt(submit_payloads, sequence)
         progress.last_sequence = sequence
-        self._on_progress(progress)
+        self._on_progress(progress, self.describe_lag())
 
     def has_batch(self, batch: bytes, sequence: int) -> bool:
         """Whether the job confirms that its acknowledged batch `sequence` is `batch`. It stores nothing."""

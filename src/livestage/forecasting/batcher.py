@@ -38,6 +38,8 @@ DEFAULT_VALIDATION_BATCH_COUNT = 16
 MAX_RETAINED_OBSERVATIONS = 16_384
 """Per series of a streaming feed. Windows are drawn from these."""
 STATE_VERSION = 1
+FIRST_PACED_DRAW = MAX_INTEGER // 2
+"""Above the draws that are a count of rows, and below those of a validation."""
 
 _KEYS_WITHOUT_EFFECT_ON_STATE = (
     *("id_columns", "value_columns", "counter_columns", "metrics", "interval", "max_rate", "duplicates"),
@@ -201,6 +203,13 @@ class WindowBatcher(SeriesBatcher):
                 f"than the {dataset.store.max_count} that their series retain, and are not used now"
             )
 
+    def draw_paced_batch(self, sequence: int) -> tuple[BatchBuilder, SeriesCursor] | None:
+        if not (series_count := len(self.dataset.trainable_indices)):
+            return None
+        self._batched_count = self._counts.get_total()
+        draw = FIRST_PACED_DRAW + sequence
+        return partial(self._draw_batch, self._get_series, series_count, draw), self.get_cursor()
+
     def encode_state(self) -> Iterator[bytes]:
         yield msgspec.msgpack.encode(self._counts)
         yield self._monitor.encode_rows()
@@ -238,7 +247,7 @@ class WindowBatcher(SeriesBatcher):
         self.dataset.report_unused_data()
 
     def _iterate_due_batches(self) -> Iterator[tuple[BatchBuilder, SeriesCursor]]:
-        while self.get_waiting_row_count() >= self.rows_per_batch:
+        while not self.is_paced and self.get_waiting_row_count() >= self.rows_per_batch:
             if self._has_submitted and not self.dataset.trainable_indices:
                 return
             self._batched_count += self.rows_per_batch

@@ -4,11 +4,11 @@ import gc
 import itertools
 from collections.abc import Iterator
 from dataclasses import replace
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 
+from livestage.feed.locations import Location
 from livestage.feed.notices import Notices
 from livestage.feed.rows import Rows
 from livestage.feed.schema import Schema
@@ -92,9 +92,9 @@ def read_series(source: Source, notices: Notices) -> list[Series]:
 
 
 def load_collector(
-    path: Path, stated: Schema | None = None, notices: Notices | None = None
+    path: Location, stated: Schema | None = None, notices: Notices | None = None
 ) -> SeriesCollector:
-    """Read a CSV file, a directory of them, or standard input if `path` is `-`."""
+    """Read a file, a directory, a URL, or standard input if `path` is `-`."""
     from livestage.feed.files.opening import open_source
     from livestage.forecasting.proposal import propose_series
 

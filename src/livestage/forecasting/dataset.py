@@ -4,13 +4,13 @@ import bisect
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
-from pathlib import Path
 
 import msgspec
 import numpy as np
 from msgspec import Struct
 
 from livestage.feed.column_names import normalize_name
+from livestage.feed.locations import Location
 from livestage.feed.notices import Notices
 from livestage.feed.rows import Rows
 from livestage.feed.schema import VALUE_ROLES, Role, Schema
@@ -391,7 +391,7 @@ class SeriesDataset:
             self._cache.pop(series_index, None)
 
 
-def load_series(path: Path, stated: Schema | None = None, notices: Notices | None = None) -> list[Series]:
+def load_series(path: Location, stated: Schema | None = None, notices: Notices | None = None) -> list[Series]:
     """Read a CSV file, a directory of them, or standard input if `path` is `-`. Short series are omitted."""
     from livestage.forecasting.collector import load_collector  # It imports this module.
 

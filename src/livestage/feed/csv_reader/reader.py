@@ -5,18 +5,22 @@ is a valid row. A file that starts with a valid row has no header. A later heade
 """
 
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from livestage.feed.column_names import is_influx_header, normalize_titles
 from livestage.feed.csv_reader import headers
 from livestage.feed.csv_reader.conversion import TableConverter
 from livestage.feed.csv_reader.records import Records, TextDecoder, match_cells, split_records, to_numpy
+from livestage.feed.files.names import get_record_format
 from livestage.feed.notices import Notices
 from livestage.feed.rows import RejectedRow, Rows
 from livestage.feed.schema import Layout, Schema, SchemaError, UnknownHeaderError
+from livestage.protocol.errors import InvalidInputError
 
 
 class Table(NamedTuple):
@@ -25,6 +29,12 @@ class Table(NamedTuple):
     layout: Layout
     titles: tuple[str, ...]
     records: Records
+
+
+def check_record_schema(source_name: str, schema: Schema) -> None:
+    expected = {"delimiter": ",", "decimal": ".", "encoding": "utf-8", "header_line": 1}
+    if keys := [key for key, value in expected.items() if getattr(schema, key) not in (None, value)]:
+        raise InvalidInputError(f"{source_name} is not CSV, so the schema's keys {keys} do not apply to it")
 
 
 class CsvReader:
@@ -38,10 +48,13 @@ class CsvReader:
         on_rejected: Callable[[list[RejectedRow]], None] | None = None,
         default_header: tuple[str, ...] | None = None,
         should_check_titles: bool = True,
+        record_numbers: NDArray[np.int64] | None = None,
     ) -> None:
         """`default_header` is the `header` of an earlier part, and applies if the file has none.
 
         The proposer, whose schema has no roles yet, turns `should_check_titles` off.
+        Text from `records.encoding` has no lines of the user's, so its records get `record_numbers`, by
+        default 1, 2 and so on.
         """
         self._should_check_titles = should_check_titles
         self._default_header = default_header
@@ -55,6 +68,10 @@ class CsvReader:
         self._layouts = list(map(schema.resolve_layout, schema.layouts))
         self._max_header_line = max((layout.header_line or 0 for layout in self._layouts), default=0)
         self._decoder = TextDecoder(source_name, schema.encoding)
+        self._has_records = record_numbers is not None or get_record_format(source_name) is not None
+        self._record_numbers, self._record_count = record_numbers, 0
+        if self._has_records:
+            check_record_schema(source_name, schema)
 
     def read_rows(self, data: bytes, is_end: bool = False) -> list[Rows]:
         """Return the rows that `data` completes. With `is_end`, an unterminated last line is complete."""
@@ -71,6 +88,13 @@ class CsvReader:
         records, rest = split_records(self._source_name, self._text, delimiter, self.line_count + 1)
         self.line_count += self._text.count("\n") - rest.count("\n")
         self._text = rest
+        if self._has_records:
+            indices = np.arange(self._record_count, self._record_count + len(records))
+            numbers = indices + 1 if self._record_numbers is None else self._record_numbers[indices]
+            records, self._record_count = (
+                replace(records, line_numbers=numbers),
+                self._record_count + len(records),
+            )
         records = records[~headers.mark_fillers(records, delimiter, self._schema.skip_lines)]
         yield from (table for table in self._split_at_headers(records) if len(table.records))
         if is_end and rest:

@@ -1,4 +1,4 @@
-"""Lists, opens and decompresses the files of a source."""
+"""Lists, opens and decodes the files of a source."""
 
 import bz2
 import contextlib
@@ -14,12 +14,13 @@ import struct
 import time
 import zipfile
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import IO, Any, NamedTuple
 
-from livestage.feed.files.names import COMPRESSION_SUFFIX, is_csv_name
+from livestage.feed.files.names import COMPRESSION_SUFFIX, get_record_format, is_data_name
 from livestage.feed.notices import Notices
+from livestage.feed.records.encoding import RecordError, iterate_json_blocks, iterate_parquet_blocks
 from livestage.protocol.errors import InvalidInputError
 
 SETTLE_TIME_S = 1.0
@@ -54,6 +55,8 @@ class ListedFile(NamedTuple):
     signature: Signature
     modification_time_ns: int
     is_link: bool
+    open_object: Callable[[], io.BufferedIOBase] | None = None
+    """`None` for a local file."""
 
 
 def escape_name(name: str) -> str:
@@ -61,7 +64,7 @@ def escape_name(name: str) -> str:
 
 
 def list_files(path: Path, notices: Notices) -> dict[str, ListedFile]:
-    """Return the file, or the CSV files under the directory. A file with several names is listed once."""
+    """Return the file, or the data files under the directory. A file with several names is listed once."""
     skipped_names: list[str] = []
     linked_names: list[str] = []
     files: dict[str, ListedFile] = {}
@@ -85,18 +88,55 @@ def list_files(path: Path, notices: Notices) -> dict[str, ListedFile]:
     return files
 
 
+class _RecordText:
+    """The CSV text of a file of records, with the methods of a decompressor."""
+
+    def __init__(self, file: IO[bytes], record_format: str) -> None:
+        self._file = file
+        self._iterate_blocks: Callable[[IO[bytes]], Iterator[bytes]]
+        self._iterate_blocks = iterate_json_blocks if record_format == "json" else iterate_parquet_blocks
+        self._block = io.BytesIO()
+        self._rewind_file()
+
+    def seek(self, offset: int) -> None:
+        if offset < self._offset:
+            self._rewind_file()
+        while self._offset < offset and self.read1(offset - self._offset):
+            pass
+
+    def read1(self, size: int) -> bytes:
+        if not (data := self._block.read(size)):
+            self._block = io.BytesIO(next(self._blocks, b""))
+            data = self._block.read(size)
+        self._offset += len(data)
+        return data
+
+    def _rewind_file(self) -> None:
+        self._file.seek(0)
+        self._blocks: Iterator[bytes] = filter(None, self._iterate_blocks(self._file))
+        self._block = io.BytesIO()
+        self._offset: int = 0
+
+
 class OpenFile:
-    """The decompressed bytes of a listed file. Each failure is a `ReadError`."""
+    """The CSV text of a listed file. Each failure is a `ReadError`."""
 
     def __init__(self, file: ListedFile, resources: contextlib.ExitStack) -> None:
-        self._path = file.path
+        self._path, self._is_object = file.path, file.open_object is not None
+        self._stream: Any = None
         self._error: ReadError | None = None
         with self._convert_errors():
-            self._raw = resources.enter_context(open(file.path, "rb", buffering=0))  # noqa: SIM115
-            if os.fstat(self._raw.fileno()).st_ino != file.signature.inode:
-                raise FileChangedError(f"{file.path} was replaced while it was read")
-            suffix = COMPRESSION_SUFFIX.search(file.name)
-            self._stream = _DECOMPRESSORS[suffix[1].lower()](self._raw) if suffix else None
+            self._raw: Any
+            if file.open_object is not None:
+                self._raw = self._stream = resources.enter_context(file.open_object())
+            else:
+                self._raw = resources.enter_context(open(file.path, "rb"))  # noqa: SIM115
+                if os.fstat(self._raw.fileno()).st_ino != file.signature.inode:
+                    raise FileChangedError(f"{file.path} was replaced while it was read")
+            if suffix := COMPRESSION_SUFFIX.search(file.name):
+                self._stream = _DECOMPRESSORS[suffix[1].lower()](self._raw)
+            if record_format := get_record_format(file.name):
+                self._stream = _RecordText(self._stream or self._raw, record_format)
 
     def read_bytes(self, offset: int, size: int) -> bytes:
         """Return fewer bytes only at the end, or before an error, which the next call raises."""
@@ -123,7 +163,8 @@ class OpenFile:
     def sync_file(self) -> None:
         """Make what was read durable, so that a power loss cannot take submitted rows from the file."""
         try:
-            os.fdatasync(self._raw.fileno())
+            if not self._is_object:
+                os.fdatasync(self._raw.fileno())
         except OSError as error:
             if error.errno not in (errno.EINVAL, errno.EROFS):  # The file system is read-only.
                 raise
@@ -134,6 +175,8 @@ class OpenFile:
             yield
         except FileNotFoundError as error:
             raise FileChangedError(f"{self._path} was removed while it was read") from error
+        except RecordError as error:
+            raise ReadError(f"{self._path}, {error}") from error
         except (EOFError, OSError, RuntimeError, lzma.LZMAError, zlib.error, zipfile.BadZipFile) as error:
             action = "read" if isinstance(error, OSError) and error.errno else "decompressed"
             raise ReadError(f"{self._path} cannot be {action}: {error}") from error
@@ -188,7 +231,7 @@ def _iterate_entries(root: Path, prefix: str, skipped_names: list[str]) -> Itera
         is_visible = not entry.name.startswith(".")
         if is_visible and entry.is_dir(follow_symlinks=False):
             yield from _iterate_entries(root, f"{prefix}{entry.name}/", skipped_names)
-        elif is_visible and is_csv_name(entry.name) and entry.is_file():
+        elif is_visible and is_data_name(entry.name) and entry.is_file():
             yield entry.is_symlink(), prefix + entry.name
         else:
             skipped_names.append(prefix + entry.name)

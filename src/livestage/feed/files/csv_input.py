@@ -40,6 +40,10 @@ class CsvInput:
         self.is_schema_proposed = options.is_schema_proposed
         self.is_fed_earlier: Callable[[ListedFile, Collection[str]], bool] = lambda *_: False
 
+    def describe_lag(self) -> str | None:
+        """Return how much the source has after the rows that were read, if that is known."""
+        return None
+
     def extend_schema(self, files: Sequence[SampleFile], can_wait: bool) -> bool:
         """Return `False` if the schema needs more rows, and `can_wait`."""
         try:

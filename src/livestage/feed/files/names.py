@@ -1,34 +1,42 @@
-"""What the names of files say: which are CSV input, and which are rotated parts of another."""
+"""What the names of files say: which are input, and which are rotated parts of another."""
 
 import functools
 import posixpath
 import re
 from collections.abc import Iterable, Mapping
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Literal
 
 if TYPE_CHECKING:
     from livestage.feed.files.access import ListedFile
 
 COMPRESSION_SUFFIX = re.compile(r"\.(gz|bz2|xz|zip)$", re.IGNORECASE)
-_CSV_SUFFIX = re.compile(rf"\.[ct]sv([-._]\d[-_\d]*)?({COMPRESSION_SUFFIX.pattern})?$", re.IGNORECASE)
+_EXTENSION = r"\.(?:[ct]sv|jsonl|ndjson|parquet)"
+_DATA_SUFFIX = re.compile(rf"{_EXTENSION}([-._]\d[-_\d]*)?({COMPRESSION_SUFFIX.pattern})?$", re.IGNORECASE)
 """Log rotation appends a number or a date, and then compresses."""
-_STEM_SUFFIX = re.compile(r"(\.\d+|-[-\d]{8,})(?=\.[ct]sv$)", re.IGNORECASE)
+_STEM_SUFFIX = re.compile(rf"(\.\d+|-[-\d]{{8,}})(?={_EXTENSION}$)", re.IGNORECASE)
 """With its `extension` option, logrotate puts the number or the date before the extension."""
-_STEM_SUFFIXES = re.compile(r"(\.\d+|-[-\d]{8,})+(?=\.[ct]sv$)", re.IGNORECASE)
+_STEM_SUFFIXES = re.compile(rf"(\.\d+|-[-\d]{{8,}})+(?={_EXTENSION}$)", re.IGNORECASE)
 _INDEX_SUFFIX = re.compile(r"\.(0|[1-9]\d{0,2})")
 
 
-def is_csv_name(name: str) -> bool:
-    return _CSV_SUFFIX.search(name) is not None
+def is_data_name(name: str) -> bool:
+    return _DATA_SUFFIX.search(name) is not None
 
 
-def is_compressed(name: str) -> bool:
-    return COMPRESSION_SUFFIX.search(name) is not None
+def get_record_format(name: str) -> Literal["json", "parquet"] | None:
+    """Return `None` for CSV."""
+    suffix = match[0].lower() if (match := _DATA_SUFFIX.search(name)) else ""
+    return "parquet" if "parquet" in suffix else "json" if "json" in suffix else None
+
+
+def is_encoded(name: str) -> bool:
+    """Whether the file's CSV text comes from a decoder, which can only read from the start."""
+    return COMPRESSION_SUFFIX.search(name) is not None or get_record_format(name) is not None
 
 
 def get_stem(name: str) -> str:
     """Return `name` without its suffixes. Rotating or compressing a file does not change it."""
-    return _CSV_SUFFIX.sub("", name) if is_csv_name(name) else re.sub(r"\.\w+$", "", name)
+    return _DATA_SUFFIX.sub("", name) if is_data_name(name) else re.sub(r"\.\w+$", "", name)
 
 
 def remove_compression_suffix(name: str) -> str:
@@ -37,7 +45,7 @@ def remove_compression_suffix(name: str) -> str:
 
 def remove_rotation_suffix(name: str) -> str:
     """Return `a.csv` for `a.csv.1.gz` and for `a.csv.gz`."""
-    match = _CSV_SUFFIX.search(name)
+    match = _DATA_SUFFIX.search(name)
     return name[: match.start(1)] if match and match[1] else remove_compression_suffix(name)
 
 
@@ -110,7 +118,7 @@ class Rotations:
 
 
 def _get_rotation_suffix(name: str) -> str:
-    if (match := _CSV_SUFFIX.search(name)) and match[1]:
+    if (match := _DATA_SUFFIX.search(name)) and match[1]:
         return match[1]
     return match[1] if (match := _STEM_SUFFIX.search(remove_compression_suffix(name))) else ""
 

@@ -15,7 +15,7 @@ from livestage.feed.files import access, identity
 from livestage.feed.files.access import FileChangedError, ListedFile, ReadError, Signature, read_start
 from livestage.feed.files.csv_input import CsvInput
 from livestage.feed.files.identity import Decision, Declarations, FileIndex, FileRecord, Probe, get_key
-from livestage.feed.files.names import Rotations, is_compressed, remove_compression_suffix
+from livestage.feed.files.names import Rotations, is_encoded, remove_compression_suffix
 from livestage.feed.files.scanner import FileScanner, list_row_values, list_text_digests, skip_rows
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, SampleFile
 from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError, UnknownHeaderError
@@ -103,6 +103,8 @@ class Scan:
                 header = self._headers.get(name) or header
         index.headers.update(filter(None, self._headers.values()))
         self._identifier.add_holders(self._probes)
+        self.unread_bytes = sum(files[name].signature.size for name in self._probes)
+        """Of the new or changed files that the scan has not finished."""
 
     def check_partitions(self, submitted: Mapping[str, Position]) -> dict[str, bool]:
         """See `Source.check_partitions`."""
@@ -117,7 +119,9 @@ class Scan:
         for names in sorted(self._groups.values(), key=self._time_table_names.isdisjoint):
             for name in (name for name in names if name not in self._unchanged_names):
                 try:
+                    size = self.files[name].signature.size * (name in self._probes)
                     yield from self._read_file(name)
+                    self.unread_bytes -= size
                 except (ReadError, SourceChangedError) as error:
                     self.errors[name] = error
                 except UnknownHeaderError as error:
@@ -148,7 +152,7 @@ class Scan:
             return None
         if item.signature != (file := self.files[name]).signature:
             start_time = time.monotonic()
-            item.is_verified = start_time >= item.verification_time or is_compressed(name)
+            item.is_verified = start_time >= item.verification_time or is_encoded(name)
             if not item.scanner.head.offset or not item.scanner.is_start_of(file, item.is_verified):
                 return None
             if item.is_verified:
@@ -324,7 +328,7 @@ class Scan:
         if item.signature != file.signature:
             yield from scanner.prefetch_chunks(file, should_sync=options.is_stream)
         if not scanner.has_partial_line():
-            yield from scanner.scan_last_line() if is_compressed(name) or not options.should_follow else ()
+            yield from scanner.scan_last_line() if is_encoded(name) or not options.should_follow else ()
         elif scanner.position.offset + 1 == start.offset or self._is_last_line_complete(name):
             if options.is_stream:
                 self._source.notices.report_names("a last line without a terminator is read in", [name])
@@ -337,7 +341,8 @@ class Scan:
 
     def _is_growing(self, name: str) -> bool:
         """Whether a later run may find the rest of an invalid last line."""
-        return self._source.options.is_stream and not is_compressed(name)
+        is_appendable = not (is_encoded(name) or self.files[name].open_object)
+        return self._source.options.is_stream and is_appendable
 
     def _is_last_line_complete(self, name: str) -> bool:
         """Decide it for an unterminated line. `copytruncate` can cut a row, and leaves no header behind."""
@@ -350,7 +355,7 @@ class Scan:
             if start.splitlines()[0] != next_start.splitlines()[0]:
                 self._cut_names[later_names[0]] = name
                 return False
-        if is_compressed(name):
+        if is_encoded(name) or file.open_object:
             return True
         if self._source.options.should_follow or not access.wait_until_settled(file):
             return False

@@ -16,7 +16,7 @@ import xxhash
 
 from livestage.feed.csv_reader.reader import CsvReader
 from livestage.feed.files.access import FileChangedError, ListedFile, open_file
-from livestage.feed.files.names import is_compressed
+from livestage.feed.files.names import is_encoded
 from livestage.feed.rows import Rows
 from livestage.feed.source import Chunk, Position, create_empty_chunk
 
@@ -103,7 +103,7 @@ class FileScanner(RowScanner):
 
     def iterate_chunks(self, file: ListedFile, should_sync: bool = False) -> Iterator[Chunk]:
         """Stop at the listed size, which keeps one file from starving the others. Raises `ReadError`."""
-        is_plain = not is_compressed(file.name)
+        is_plain = not is_encoded(file.name)
         with open_file(file) as opened:
             repeated = self._tail
             while not is_plain or self._offset < file.signature.size:

@@ -1,0 +1,142 @@
+"""The source of an object or a prefix in S3. Objects have the identity of files."""
+
+import io
+import os
+import re
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from typing import Any
+
+import pyarrow.fs
+
+from livestage.feed.files.access import FileChangedError, ListedFile, ReadError, Signature
+from livestage.feed.files.csv_input import ReadOptions
+from livestage.feed.files.file_source import FileSource
+from livestage.feed.files.identity import FileIndex
+from livestage.feed.files.names import is_data_name
+from livestage.feed.locations import SourceUrl
+from livestage.feed.notices import Notices
+from livestage.feed.schema import Schema
+from livestage.protocol.errors import InvalidInputError
+
+CREDENTIAL_VARIABLES = {
+    "access_key": "AWS_ACCESS_KEY_ID",
+    "secret_key": "AWS_SECRET_ACCESS_KEY",
+    "session_token": "AWS_SESSION_TOKEN",
+}
+BUFFER_BYTES = 1 << 20
+TIME_RESOLUTION_NS = 10**9
+
+
+def create_file_system() -> pyarrow.fs.S3FileSystem:
+    """Only the stated endpoint is contacted. Without credentials, the requests are anonymous."""
+    endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL", "")
+    if not (match := re.fullmatch(r"(https?)://([^/@?#\s]+)/?", endpoint)):
+        raise InvalidInputError(
+            "an s3:// source needs AWS_ENDPOINT_URL without a user or a path, such as "
+            "https://s3.eu-west-1.amazonaws.com"
+        )
+    credentials = {key: text for key, name in CREDENTIAL_VARIABLES.items() if (text := os.environ.get(name))}
+    if credentials and not credentials.keys() >= {"access_key", "secret_key"}:
+        raise InvalidInputError("expected both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither")
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+    return pyarrow.fs.S3FileSystem(
+        **credentials,
+        anonymous=not credentials,
+        region=os.environ.get("AWS_REGION") or os.environ.get("AWS_DEFAULT_REGION") or "us-east-1",
+        scheme=match[1],
+        endpoint_override=match[2],
+        connect_timeout=10,
+        request_timeout=30,
+    )
+
+
+@contextmanager
+def _convert_errors(key: str) -> Iterator[None]:
+    try:
+        yield
+    except FileNotFoundError:
+        raise FileChangedError(f"s3://{key} was removed while it was read") from None
+    except (OSError, pyarrow.ArrowException) as error:
+        text = str(error)
+        for secret in filter(None, map(os.environ.get, CREDENTIAL_VARIABLES.values())):
+            text = text.replace(secret, "***")
+        raise ReadError(f"s3://{key} cannot be read: {text}") from None
+
+
+def _get_signature(info: pyarrow.fs.FileInfo) -> Signature:
+    """Only a listing has fractions of a second, so the time is the end of the second."""
+    return Signature(0, info.size, ((info.mtime_ns or 0) // TIME_RESOLUTION_NS + 1) * TIME_RESOLUTION_NS)
+
+
+class _ObjectReader(io.RawIOBase):
+    """Each read is a request of its own, so each checks that the object is still the listed one."""
+
+    def __init__(self, file_system: pyarrow.fs.S3FileSystem, info: pyarrow.fs.FileInfo) -> None:
+        self._file_system, self._info = file_system, info
+        with _convert_errors(info.path):
+            self._file = file_system.open_input_file(info.path)
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        with _convert_errors(self._info.path):
+            return int(self._file.seek(offset, whence))
+
+    def readinto(self, buffer: Any) -> int:
+        with _convert_errors(key := self._info.path):
+            size: int = self._file.readinto(buffer)
+            if _get_signature(self._file_system.get_file_info(key)) != _get_signature(self._info):
+                raise FileChangedError(f"s3://{key} was replaced while it was read")
+        return size
+
+
+class BucketSource(FileSource):
+    poll_interval_s = 2.0
+    """Providers charge for each listing."""
+
+    def __init__(
+        self, url: SourceUrl, schema: Schema, notices: Notices, options: ReadOptions, index: FileIndex
+    ) -> None:
+        super().__init__(url, schema, notices, options, index)
+        self._key, self._file_system = str(url).removeprefix("s3://"), create_file_system()
+        self._listing_count = 0
+
+    def _list_all_files(self) -> dict[str, ListedFile]:
+        while True:
+            try:
+                infos = self._list_objects()
+                break
+            except ReadError as error:
+                if not self.options.should_follow:
+                    raise
+                self.notices.report_once(f"waiting for the source: {error}", (self.name, self._listing_count))
+                time.sleep(self.poll_interval_s)
+        self._listing_count += 1
+        return {name: self._create_file(name, info) for name, info in sorted(infos.items())}
+
+    def _list_objects(self) -> dict[str, pyarrow.fs.FileInfo]:
+        with _convert_errors(self._key):
+            if (info := self._file_system.get_file_info(self._key)).is_file:
+                return {info.base_name: info}
+            if info.type == pyarrow.fs.FileType.NotFound:
+                raise ReadError(f"{self.name} does not exist, or has no objects")
+            infos = self._file_system.get_file_info(pyarrow.fs.FileSelector(self._key, True, recursive=True))
+        objects = {info.path.removeprefix(f"{self._key}/"): info for info in infos if info.is_file}
+        skipped = {name for name in objects if "/." in f"/{name}" or not is_data_name(name)}
+        self.notices.report_names(f"{self.name}: skipped as hidden or not CSV", sorted(skipped))
+        return {name: info for name, info in objects.items() if name not in skipped}
+
+    def _create_file(self, name: str, info: pyarrow.fs.FileInfo) -> ListedFile:
+        open_object = partial(_open_object, self._file_system, info)
+        return ListedFile(name, f"s3://{info.path}", _get_signature(info), info.mtime_ns, False, open_object)
+
+
+def _open_object(file_system: pyarrow.fs.S3FileSystem, info: pyarrow.fs.FileInfo) -> io.BufferedIOBase:
+    return io.BufferedReader(_ObjectReader(file_system, info), BUFFER_BYTES)

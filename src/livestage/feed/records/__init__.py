@@ -1,0 +1,1 @@
+"""Sources whose records have named fields: JSON lines, Parquet, Kafka and Prometheus."""

@@ -1,0 +1,133 @@
+"""Writes records as CSV text, so that one proposer and one reader give every source its types."""
+
+import codecs
+import csv
+import io
+import itertools
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import IO, Any
+
+import msgspec
+
+from livestage.feed.csv_reader.records import MAX_RECORD_CHARACTERS
+
+BLOCK_ROW_COUNT = 4096
+HEADER_BYTES = 1 << 20
+"""The lines in this many bytes at the start of a JSON lines file give its columns."""
+
+Record = Mapping[str, Any]
+"""The value of each field: a number, text, a date or `None`."""
+
+_DECODER = msgspec.json.Decoder(dict[str, Any])
+
+
+class RecordError(ValueError):
+    """The bytes are no valid record."""
+
+
+def decode_record(data: bytes) -> Record:
+    """A blank line and a tombstone have no fields."""
+    if len(data) > MAX_RECORD_CHARACTERS:
+        raise RecordError(f"the record exceeds {MAX_RECORD_CHARACTERS} bytes")
+    try:
+        text = data.removeprefix(codecs.BOM_UTF8).strip()
+        return flatten_record(_DECODER.decode(text)) if text else {}
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise RecordError(f"expected a JSON object in UTF-8 ({error})") from error
+
+
+def flatten_record(record: Record, prefix: str = "") -> Record:
+    """The field `b` of an object `a` becomes `a.b`. A list and a boolean become JSON text."""
+    fields: dict[str, Any] = {}
+    for name, value in record.items():
+        if isinstance(value, list | bool):
+            value = msgspec.json.encode(value).decode()
+        items = (
+            flatten_record(value, f"{prefix}{name}.") if isinstance(value, dict) else {prefix + name: value}
+        )
+        if repeated := fields.keys() & items:
+            raise RecordError(f"two fields have the name {min(repeated)!r}")
+        fields.update(items)
+    return fields
+
+
+def list_field_names(records: Iterable[Record]) -> tuple[str, ...]:
+    return tuple(dict.fromkeys(itertools.chain.from_iterable(records)))
+
+
+def encode_rows(rows: Iterable[Iterable[Any]]) -> bytes:
+    csv.writer(text := io.StringIO()).writerows(rows)
+    return text.getvalue().encode()
+
+
+def encode_records(header: Sequence[str], records: Iterable[Record]) -> bytes:
+    return encode_rows(itertools.chain([header], (map(record.get, header) for record in records)))
+
+
+def iterate_json_blocks(file: IO[bytes]) -> Iterator[bytes]:
+    """Yield a header, and a row for each line. The rows before an invalid line precede its error."""
+    header: tuple[str, ...] = ()
+    for records in _iterate_json_records(file):
+        if not header:
+            header = list_field_names(records)
+            yield encode_rows([header] if header else [])
+        yield encode_rows(map(record.get, header) for record in records)
+
+
+def _iterate_json_records(file: IO[bytes]) -> Iterator[list[Record]]:
+    records: list[Record] = []
+    names, size = set[str](), 0
+    for number, line in enumerate(iter(lambda: file.readline(MAX_RECORD_CHARACTERS + 1), b""), 1):
+        try:
+            record = decode_record(line)
+            if size < HEADER_BYTES:
+                names.update(record)
+            elif unknown := [name for name in record.keys() - names if record[name] is not None]:
+                raise RecordError(
+                    f"the field {min(unknown)!r} is in no line of the first {HEADER_BYTES} bytes. Add it to "
+                    "the first line, with the value null"
+                )
+        except RecordError as error:
+            yield records
+            raise RecordError(f"line {number}: {error}") from error
+        records.append(record)
+        if (size := size + len(line)) >= HEADER_BYTES and (
+            len(records) == number or len(records) >= BLOCK_ROW_COUNT
+        ):
+            yield records
+            records = []
+    yield records
+
+
+def iterate_parquet_blocks(file: IO[bytes]) -> Iterator[bytes]:
+    import pyarrow as pa
+    import pyarrow.csv
+    import pyarrow.parquet
+
+    def convert_column(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+        if pa.types.is_timestamp(column.type) and column.type.tz:
+            return column.cast(pa.timestamp(column.type.unit, "UTC"))
+        if pa.types.is_nested(column.type):
+            values = column.to_pylist()
+            return pa.array(
+                [v if v is None else msgspec.json.encode(v).decode() for v in values], pa.string()
+            )
+        return column
+
+    row_count = 0
+    try:
+        parquet = pyarrow.parquet.ParquetFile(file, page_checksum_verification=True)
+        # pandas stores an index without a name, such as the row numbers that a filter has left.
+        fields = [field for field in parquet.schema_arrow if field.name.startswith("__index_level_")]
+        index_names = [field.name for field in fields if pa.types.is_integer(field.type)]
+        for batch in parquet.iter_batches(BLOCK_ROW_COUNT, use_threads=False):
+            table = pa.table(batch).drop_columns(index_names)
+            while any(pa.types.is_struct(field.type) for field in table.schema):
+                table = table.flatten()
+            table = pa.table(list(map(convert_column, table.columns)), table.column_names)
+            options = pyarrow.csv.WriteOptions(include_header=not row_count)
+            pyarrow.csv.write_csv(table, text := io.BytesIO(), options)
+            row_count += len(table)
+            yield text.getvalue()
+    except pa.ArrowException as error:
+        raise RecordError(f"the Parquet rows from {row_count + 1} on: {error}") from error

@@ -1,0 +1,169 @@
+"""Reads the JSON objects of a Kafka topic. It joins no group: the job's cursor has the offsets."""
+
+import contextlib
+import os
+import re
+import time
+from collections.abc import Callable, Generator, Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import xxhash
+
+from livestage.feed.locations import SourceUrl
+from livestage.feed.records.encoding import RecordError, decode_record
+from livestage.feed.records.record_source import Entry, RecordBlock, SourceUnavailableError
+from livestage.feed.source import Position, SourceChangedError
+from livestage.protocol.errors import InvalidInputError
+
+try:
+    import confluent_kafka as kafka
+except ImportError as error:
+    raise InvalidInputError("a kafka:// source needs `pip install 'livestage[kafka]'`") from error
+
+CONFIG_VARIABLE = "LIVESTAGE_KAFKA_CONFIG"
+REQUEST_TIMEOUT_S = 15.0
+BLOCK_RECORD_COUNT = 10_000
+BLOCK_TIMEOUT_S = 0.05
+
+_REQUIRED_SETTINGS = {
+    "enable.auto.commit": False,
+    "enable.auto.offset.store": False,
+    "enable.partition.eof": True,
+    "auto.offset.reset": "error",
+    "isolation.level": "read_committed",
+    "allow.auto.create.topics": False,
+    "check.crcs": True,
+    "log_level": 0,
+}
+
+
+def load_settings() -> dict[str, str]:
+    """Read librdkafka's properties. No error shows a line, since it may have a password."""
+    if not (path := os.environ.get(CONFIG_VARIABLE)):
+        return {}
+    try:
+        lines = Path(path).read_text("utf-8-sig").splitlines()
+    except (OSError, UnicodeError) as error:
+        cause = error.strerror if isinstance(error, OSError) else "it is not UTF-8"
+        raise InvalidInputError(f"cannot read the file that {CONFIG_VARIABLE} names: {cause}") from None
+    settings = {}
+    for number, line in enumerate(map(str.strip, lines), 1):
+        if match := re.fullmatch(r"([a-z]+(?:\.[a-z0-9_]+)+)\s*=\s*(.*)", line):
+            settings[match[1]] = match[2]
+        elif line and not line.startswith("#"):
+            raise InvalidInputError(f"{path}, line {number}: expected a property such as client.id=feed")
+    return settings
+
+
+class KafkaReader:
+    def __init__(self, url: SourceUrl, handle_gap: Callable[[str, str], None]) -> None:
+        """`handle_gap` takes a partition whose unread records were deleted, and a message. It may raise."""
+        if not re.fullmatch(r"[A-Za-z0-9._-]+", url.path):
+            raise InvalidInputError(f"the source is {url}, expected kafka://BROKER/TOPIC")
+        self.name, self._topic, self._handle_gap = str(url), url.path, handle_gap
+        self._lags: dict[str, int] = {}
+        self._client_error = ""
+        stated = load_settings()
+        self._secrets = [
+            v for key, v in stated.items() if v and re.search("password|secret|key|sasl.user", key)
+        ]
+        settings: dict[str, Any] = {"group.id": "livestage", "fetch.wait.max.ms": 50, **stated}
+        settings |= {**_REQUIRED_SETTINGS, "bootstrap.servers": url.address, "error_cb": self._record_error}
+        try:
+            self._consumer = kafka.Consumer(settings)
+        except kafka.KafkaException as error:
+            raise InvalidInputError(f"{CONFIG_VARIABLE}: {self._describe_error(error.args[0])}") from None
+
+    def describe_lag(self) -> str | None:
+        return f"{sum(self._lags.values()):,} records"
+
+    def read_blocks(self, positions: Mapping[str, Position]) -> Generator[RecordBlock, None, None]:
+        with self._convert_errors():
+            starts, ends = self._find_ranges(positions)
+            unfinished = {key for key in starts if starts[key] < ends[key]}
+            self._consumer.assign([kafka.TopicPartition(self._topic, int(k), starts[k]) for k in unfinished])
+            deadline = time.monotonic() + REQUEST_TIMEOUT_S
+            while unfinished:
+                if not (messages := self._consumer.consume(BLOCK_RECORD_COUNT, BLOCK_TIMEOUT_S)):
+                    if time.monotonic() >= deadline:
+                        raise kafka.KafkaException(f"no record has arrived in {REQUEST_TIMEOUT_S:.0f} s")
+                    continue
+                blocks: dict[str, list[Entry]] = {}
+                for message in messages:
+                    key, error = str(message.partition()), message.error()
+                    if error and error.code() != kafka.KafkaError._PARTITION_EOF:
+                        raise kafka.KafkaException(error)
+                    if key not in unfinished:
+                        continue
+                    if error or (entry := _create_entry(message)).offset >= ends[key]:
+                        unfinished.remove(key)
+                    if not error and self._is_new_entry(key, entry, positions.get(key, Position())):
+                        blocks.setdefault(key, []).append(entry)
+                        self._lags[key] = max(0, ends[key] - entry.offset)
+                    self._lags[key] *= key in unfinished
+                yield from (RecordBlock(key, entries) for key, entries in blocks.items())
+                deadline = time.monotonic() + REQUEST_TIMEOUT_S
+            self._consumer.unassign()
+
+    def _find_ranges(self, positions: Mapping[str, Position]) -> tuple[dict[str, int], dict[str, int]]:
+        """A range starts with the last record that was read, whose digest shows a replaced topic."""
+        topic = self._consumer.list_topics(self._topic, timeout=REQUEST_TIMEOUT_S).topics[self._topic]
+        if topic.error:
+            raise kafka.KafkaException(topic.error)
+        if missing := positions.keys() - set(map(str, topic.partitions)):
+            raise SourceChangedError(f"{self.name} lacks partition {min(missing)}, from which rows were fed")
+        starts, ends = {}, {}
+        for key in map(str, sorted(topic.partitions)):
+            partition, offset = (
+                kafka.TopicPartition(self._topic, int(key)),
+                positions.get(key, Position()).offset,
+            )
+            offsets = self._consumer.get_watermark_offsets(partition, timeout=REQUEST_TIMEOUT_S)
+            if offsets is None:
+                raise kafka.KafkaException(f"the offsets of partition {key} have not arrived")
+            first, ends[key] = offsets
+            if offset > ends[key]:
+                change = f"ends before offset {ends[key]}, but was read up to offset {offset - 1}"
+                raise SourceChangedError(f"{self.name}, partition {key}, {change}")
+            if 0 < offset < first:
+                change = f"the offsets {offset} to {first - 1} were deleted unread"
+                self._handle_gap(key, f"{self.name}, partition {key}: {change}")
+            starts[key], self._lags[key] = max(first, offset - 1), ends[key] - max(first, offset)
+        return starts, ends
+
+    def _is_new_entry(self, partition: str, entry: Entry, position: Position) -> bool:
+        if entry.offset == position.offset and entry.digest != position.digest:
+            change = f"has another record at offset {entry.offset - 1} than was read"
+            raise SourceChangedError(f"{self.name}, partition {partition}, {change}")
+        return entry.offset > position.offset
+
+    @contextlib.contextmanager
+    def _convert_errors(self) -> Iterator[None]:
+        self._client_error = ""
+        try:
+            yield
+        except kafka.KafkaException as error:
+            self._consumer.unassign()
+            self._consumer.poll(0)  # It calls `_record_error`.
+            cause = self._describe_error(error.args[0]) + self._client_error
+            raise SourceUnavailableError(f"{self.name} cannot be read: {cause}") from None
+
+    def _record_error(self, error: kafka.KafkaError) -> None:
+        if error.code() != kafka.KafkaError._ALL_BROKERS_DOWN:
+            self._client_error = f" ({self._describe_error(error)})"
+
+    def _describe_error(self, error: object) -> str:
+        text = str(error.str() if isinstance(error, kafka.KafkaError) else error)
+        for secret in sorted(self._secrets, key=len, reverse=True):
+            text = text.replace(secret, "***")
+        return text
+
+
+def _create_entry(message: Any) -> Entry:
+    value = message.value() or b""
+    offset, digest = message.offset() + 1, xxhash.xxh3_64_intdigest(value)
+    try:
+        return Entry(offset, decode_record(value), digest)
+    except RecordError as error:
+        return Entry(offset, error, digest)

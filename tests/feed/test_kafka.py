@@ -1,0 +1,169 @@
+"""The broker is librdkafka's mock, which has Kafka's protocol on loopback. Debian has no real one."""
+
+import json
+import socket
+import threading
+
+import pytest
+
+from livestage.feed.files.opening import open_source
+from livestage.feed.locations import parse_location
+from livestage.feed.notices import Notices
+from livestage.feed.records import kafka
+from livestage.feed.schema import Role, Schema
+from livestage.feed.source import SourceChangedError, iterate_all_rows
+from livestage.protocol.errors import InvalidInputError
+from tests.commands import read_json
+from tests.feed.receivers import JOB, CrashError, FakeCluster, feed_source
+from tests.feed.servers import (
+    Broker,
+    CallbackNotices,
+    crash_after_batch,
+    feed_through_crashes,
+    feed_url,
+    find_free_ports,
+)
+
+
+@pytest.fixture
+def broker():
+    return Broker()
+
+
+@pytest.mark.parametrize("has_state_file", [False, True])
+def test_partitions_are_fed_once_through_crashes(broker, tmp_path, has_state_file):
+    cluster, crash_count = FakeCluster(0.12), 0
+    for start in range(0, 60, 30):
+        for partition in range(3):
+            broker.send_rows(start + 10 * partition, start + 10 * partition + 10, partition)
+        crash_count += feed_through_crashes(broker.url, cluster, tmp_path if has_state_file else None)
+    assert crash_count and sorted(cluster.list_values()) == list(range(1000, 1060))
+    del cluster.batches[5:]  # The job is restored from a backup.
+    feed_through_crashes(broker.url, cluster, tmp_path if has_state_file else None)
+    assert sorted(cluster.list_values()) == list(range(1000, 1060))
+
+
+def test_series_equal_those_of_a_file(broker, tmp_path):
+    records = [
+        {"time": 1_700_000_000 + 300 * (i // 2), "cell": "ab"[i % 2], "load": i % 7} for i in range(200)
+    ]
+    (path := tmp_path / "a.jsonl").write_text("\n".join(map(json.dumps, records)))
+    feed_source(path, expected := FakeCluster(), job=JOB)
+    broker.send_records(records)
+    feed_through_crashes(broker.url, cluster := FakeCluster(0.02), tmp_path, job=JOB)
+    assert cluster.list_tensors() == expected.list_tensors() != []
+
+
+def test_command_reads_a_topic(broker, tmp_path):
+    records = [{"time": 1_700_000_000 + 300 * i, "load": i % 7} for i in range(1000)]
+    (path := tmp_path / "a.jsonl").write_text("\n".join(map(json.dumps, records)))
+    broker.send_records(records)
+    results = [
+        read_json("feed", item, "--dry-run", "examples/forecaster.toml") for item in (broker.url, path)
+    ]
+    assert results[0] == results[1] and results[0]["batch_count"]
+
+
+@pytest.mark.parametrize(
+    ("record", "message"),
+    [
+        (b"{", ": expected a JSON object"),
+        (b"\xff", ": expected a JSON"),
+        ({"value": "1x"}, ", column 'value'"),
+    ],
+)
+def test_malformed_record_is_named_and_loses_no_row(broker, tmp_path, record, message):
+    broker.send_rows(0, 5)
+    broker.send_records([None, record])
+    broker.send_rows(5, 8)
+    with pytest.raises(InvalidInputError, match=f"traffic, partition 0, offset 6{message}"):
+        feed_url(broker.url, cluster := FakeCluster(), tmp_path)
+    feed_url(broker.url, cluster, tmp_path, on_invalid="skip")
+    assert cluster.list_values() == list(range(1000, 1008))
+    assert 'partition 0",6,' in (tmp_path / "test.rejected.csv").read_text()
+
+
+def test_new_field_is_not_dropped_silently(broker, tmp_path):
+    broker.send_rows(0, 6)
+    feed_url(broker.url, cluster := FakeCluster(), tmp_path)
+    broker.send_records({"value": 1000 + i, "time": i, "load": 1} for i in range(6, 8))
+    with pytest.raises(InvalidInputError, match="the columns are"):
+        feed_url(broker.url, cluster, tmp_path)
+    feed_url(broker.url, cluster, tmp_path, columns={"load": Role.IGNORE})
+    assert cluster.list_values() == list(range(1000, 1008))
+
+
+@pytest.mark.parametrize(("stop", "message"), [(104, "was read up to offset 7"), (120, "another record")])
+def test_replaced_topic_is_refused(broker, tmp_path, stop, message):
+    broker.send_rows(0, 8)
+    feed_url(broker.url, cluster := FakeCluster(), tmp_path)
+    (other := Broker()).send_rows(100, stop)
+    with pytest.raises(SourceChangedError, match=message):
+        feed_url(other.url, cluster, tmp_path)
+    assert len(cluster.batches) == 2
+
+
+def test_records_that_retention_has_deleted_stop_the_feed(broker, tmp_path):
+    broker.send_rows(0, 4)
+    feed_url(broker.url, cluster := FakeCluster(), tmp_path)
+    for index in range(4, 16):  # The mock retains 5 MB of a partition.
+        broker.send_records([b'{"time": %d, "value": %d}' % (index, 1000 + index) + b" " * 900_000])
+    with pytest.raises(SourceChangedError, match=r"offsets 4 to \d+ were deleted unread.*--continue-file 0"):
+        feed_url(broker.url, cluster, tmp_path)
+    notices = feed_url(broker.url, cluster, tmp_path, continued_files=["0"], rows_per_batch=1)
+    assert cluster.list_values()[-4:] == list(range(1012, 1016)) and "deleted unread" in notices[0]
+
+
+def test_lag_counts_the_unread_records(broker, monkeypatch):
+    monkeypatch.setattr(kafka, "BLOCK_RECORD_COUNT", 10)
+    broker.send_rows(0, 30)
+    source, row_count = open_source(parse_location(broker.url), Schema(), Notices()), 0
+    for rows in iterate_all_rows(source):
+        assert source.describe_lag() == f"{30 - (row_count := row_count + len(rows))} records"
+    assert row_count == 30
+
+
+def test_follow_waits_for_a_broker_and_reads_new_records(broker, tmp_path, monkeypatch):
+    """The mock cannot be restarted, so its first address is a port that forwards only later."""
+    monkeypatch.setattr(kafka, "REQUEST_TIMEOUT_S", 1.0)
+    (port,) = find_free_ports(1)
+
+    def copy_bytes(source, target):
+        with source:
+            while data := source.recv(1 << 16):
+                target.sendall(data)
+
+    def forward_connection():
+        with socket.create_server(("127.0.0.1", port)) as listener:
+            pair = listener.accept()[0], socket.create_connection(("127.0.0.1", broker.port))
+        for ends in (pair, pair[::-1]):
+            threading.Thread(target=copy_bytes, args=ends, daemon=True).start()
+
+    def end_outage():
+        threading.Thread(target=forward_connection, daemon=True).start()
+        broker.send_rows(6, 12, partition=1)
+
+    broker.send_rows(0, 6)
+    feed_url(broker.url, cluster := FakeCluster(), tmp_path)
+    crash_after_batch(cluster, 3)
+    notices = CallbackNotices("waiting for the source", end_outage)
+    with pytest.raises(CrashError):
+        feed_url(f"kafka://127.0.0.1:{port}/traffic", cluster, tmp_path, should_follow=True, notices=notices)
+    assert cluster.list_values() == list(range(1000, 1012))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "security.protocol=SASL_PLAINTEXT\nsasl.mechanism=PLAIN\nsasl.username=feed\nsasl.password=hunter2",
+        "sasl.password hunter2",
+        "sasl.password=hunter2\nsecurity.protocol=hunter2",
+    ],
+)
+def test_errors_show_no_password(broker, tmp_path, monkeypatch, capfd, text):
+    monkeypatch.setattr(kafka, "REQUEST_TIMEOUT_S", 0.5)
+    (path := tmp_path / "kafka.properties").write_text(text)
+    monkeypatch.setenv(kafka.CONFIG_VARIABLE, str(path))
+    with pytest.raises(InvalidInputError) as caught:
+        feed_url(broker.url, FakeCluster())
+    assert "hunter2" not in str(caught.value) + capfd.readouterr().err

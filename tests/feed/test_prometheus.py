@@ -1,0 +1,145 @@
+"""A real Prometheus, whose samples `promtool` has imported."""
+
+import subprocess
+import time
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+
+from livestage.feed.locations import parse_location
+from livestage.feed.records import prometheus
+from livestage.feed.source import SourceChangedError
+from livestage.forecasting.dataset import load_series
+from livestage.protocol.errors import InvalidInputError
+from tests.commands import run_command
+from tests.feed.receivers import JOB, CrashError, FakeCluster
+from tests.feed.servers import (
+    CallbackNotices,
+    Server,
+    crash_after_batch,
+    feed_through_crashes,
+    feed_url,
+    find_free_ports,
+)
+
+SCRAPE_COUNT, INTERVAL_S = 120, 60
+START_TIME = (int(time.time()) // 3600 - 4) * 3600
+VALUES = list(range(3 * SCRAPE_COUNT))
+
+
+def format_samples():
+    """Three series have each sample at the same time. A label of `load` appears in its second hour."""
+    times = [(index, START_TIME + INTERVAL_S * index) for index in range(SCRAPE_COUNT)]
+    lines = [f'row{{cell="{cell}"}} {3 * i + cell} {t}' for cell in range(3) for i, t in times]
+    lines += [f'load{{cell="{cell}"}} {i % 7 + cell} {t}.{cell}25' for cell in range(2) for i, t in times]
+    lines += [f'load{{cell="1",value="b"}} {i % 5} {t}' for i, t in times[60:]]
+    totals = np.cumsum(600 * (1 + np.arange(SCRAPE_COUNT) % 3))
+    lines += [f'sent_bytes_total{{cell="0"}} {totals[i]} {t}' for i, t in times]
+    return "\n".join([*lines, "# EOF\n"])
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    directory, (port,) = tmp_path_factory.mktemp("prometheus"), find_free_ports(1)
+    (directory / "samples.txt").write_text(format_samples())
+    (directory / "prometheus.yml").touch()
+    command = ["promtool", "tsdb", "create-blocks-from", "openmetrics", "samples.txt", "data"]
+    subprocess.run(command, cwd=directory, check=True, capture_output=True)
+    options = ["--config.file=prometheus.yml", "--storage.tsdb.path=data"]
+    command = ["prometheus", *options, f"--web.listen-address=127.0.0.1:{port}"]
+    server = Server(command, f"http://127.0.0.1:{port}/-/ready", directory)
+    server.url = f"prometheus+http://127.0.0.1:{port}"
+    try:
+        server.start_process()
+        yield server
+    finally:
+        server.kill_process()
+
+
+def create_url(server, query, scrape_count=None):
+    """`delay` hides the samples after the first `scrape_count`."""
+    delay_s = 0 if scrape_count is None else time.time() - START_TIME - (scrape_count - 0.9) * INTERVAL_S
+    start = datetime.fromtimestamp(START_TIME, UTC).isoformat()
+    return f"{server.url}?query={query}&start={start}&delay={delay_s}"
+
+
+@pytest.mark.parametrize("has_state_file", [False, True])
+def test_samples_are_fed_once_through_crashes(server, tmp_path, has_state_file):
+    cluster, state_directory = FakeCluster(0.05), tmp_path if has_state_file else None
+    assert feed_through_crashes(create_url(server, "row", 50), cluster, state_directory)
+    assert cluster.list_values() == VALUES[:148]
+    assert feed_through_crashes(create_url(server, "row"), cluster, state_directory)
+    assert cluster.list_values() == VALUES
+
+
+def test_follow_continues_after_a_crash_of_the_server(server, tmp_path):
+    cluster, notices = FakeCluster(), CallbackNotices("waiting for the source", server.start_process)
+    submit_batch = cluster.submit_batch
+
+    def submit_and_kill(*arguments):
+        if len(cluster.batches) == 2:
+            server.kill_process()
+        return submit_batch(*arguments)
+
+    cluster.submit_batch = submit_and_kill
+    crash_after_batch(cluster, len(VALUES) // 4)
+    with pytest.raises(CrashError):
+        feed_url(create_url(server, "row"), cluster, tmp_path, should_follow=True, notices=notices)
+    assert cluster.list_values() == VALUES and any("waiting for the source" in item for item in notices)
+
+
+def test_labels_are_ids_and_counters_are_differenced(server):
+    location = parse_location(f'{server.url}?query={{__name__=~"load|sent.+"}}')
+    all_series = {series.name: series.values for series in load_series(location)}
+    assert len(all_series) == 4
+    expected = [np.arange(120) % 7, np.arange(120) % 7 + 1, np.arange(60, 120) % 5]
+    assert all(any(np.array_equal(item, values) for values in all_series.values()) for item in expected)
+    (rates,) = (values for name, values in all_series.items() if "sent" in name)
+    assert len(np.unique(rates[np.isfinite(rates)])) == 3
+
+
+def test_label_that_appears_later_makes_a_new_series(server, tmp_path):
+    feed_url(create_url(server, "load", 50), cluster := FakeCluster(), tmp_path, job=JOB)
+    earlier_count = len(cluster.batches)
+    feed_url(create_url(server, "load"), cluster, tmp_path, job=JOB)
+    assert len(cluster.batches) - earlier_count == (300 - 100) // 4
+
+
+def test_lost_samples_stop_the_feed(server, tmp_path):
+    feed_url(create_url(server, "row", 8), cluster := FakeCluster(), tmp_path)
+    url = create_url(server, 'row{cell="0"}', 12)
+    with pytest.raises(SourceChangedError, match=r"no longer has the samples.*--continue-file samples"):
+        feed_url(url, cluster, tmp_path)
+    feed_url(url, cluster, tmp_path, continued_files=["samples"])
+    assert cluster.list_values() == [*range(24), 24, 27, 30, 33]
+
+
+@pytest.mark.parametrize(
+    ("suffix", "message"),
+    [
+        ("", "expected a selector"),
+        ("?query=rate(row[5m])", "expected a selector"),
+        ("?query=row{cell=}", "refuses.*parse error"),
+        ("?query=row&start=yesterday", "an ISO time"),
+        ("?query=absent&delay=1200000", "has no data rows"),
+        ("/absent?query=row", "HTTP status 404"),
+    ],
+)
+def test_invalid_url_is_explained(server, suffix, message):
+    with pytest.raises(InvalidInputError, match=message):
+        feed_url(server.url + suffix, FakeCluster())
+
+
+def test_credentials_reach_no_cursor_state_or_message(server, tmp_path, monkeypatch):
+    monkeypatch.setenv(prometheus.AUTHORIZATION_VARIABLE, "Bearer hunter2")
+    notices = feed_url(create_url(server, "row"), cluster := FakeCluster(), tmp_path)
+    monkeypatch.setenv(prometheus.AUTHORIZATION_VARIABLE, "Bearer\nhunter2")
+    with pytest.raises(InvalidInputError, match="one line") as caught:
+        feed_url(create_url(server, "row"), cluster, tmp_path)
+    outputs = [cluster.batches, notices, caught.value, (tmp_path / "test.sqlite").read_bytes()]
+    assert "hunter2" not in repr(outputs)
+
+
+def test_schema_command_reads_a_query(server):
+    assert 'columns.cell = "id"' in run_command("schema", create_url(server, "load")).stdout

@@ -1,0 +1,155 @@
+"""Parquet and JSON lines give the batches of the same rows in CSV, and have the identity of files."""
+
+import gzip
+import json
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from livestage.feed.files.opening import open_source
+from livestage.feed.locations import parse_location
+from livestage.feed.notices import Notices
+from livestage.feed.records import encoding
+from livestage.feed.schema import Role, Schema
+from livestage.feed.source import iterate_all_rows
+from livestage.protocol.errors import InvalidInputError
+from tests.feed.receivers import JOB, FakeCluster, append_text, feed_source
+from tests.feed.servers import feed_through_crashes
+from tests.feed.trials import compress_file
+
+
+def format_lines(start, stop):
+    return "".join(json.dumps({"time": index, "value": 1000 + index}) + "\n" for index in range(start, stop))
+
+
+def write_frame(frame, path):
+    if path.suffix == ".parquet":
+        frame.to_parquet(path, row_group_size=50)
+    elif path.suffix == ".csv":
+        frame.to_csv(path, index=False)
+    else:
+        frame.to_json(path, orient="records", lines=True, date_format="iso")
+
+
+def read_table(path, **keys):
+    (rows,) = iterate_all_rows(open_source(path, Schema(**keys), Notices()))
+    return rows.table.to_pydict()
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a.jsonl", "a.ndjson", "a.jsonl.gz"])
+@pytest.mark.parametrize("job", [None, JOB])
+@pytest.mark.parametrize("zone", [None, "Europe/Berlin"])
+def test_batches_equal_those_of_csv(tmp_path, name, job, zone):
+    times = pd.date_range("2024-03-31", periods=100, freq="5min", tz=zone).repeat(2)
+    values = np.random.default_rng(0).integers(1000, 9000, 200) / 1000
+    frame = pd.DataFrame(
+        {"time": times, "cell": ["é, 1", 'b"'] * 100, "load": values, "value": range(200)},
+        np.arange(200) ** 2,
+    )
+    batches = []
+    for path in (tmp_path / "a.csv", tmp_path / name):
+        write_frame(frame, path)
+        feed_source(path, cluster := FakeCluster(), job=job)
+        batches.append(cluster.list_tensors())
+    assert batches[0] == batches[1] and len(batches[0]) > 30
+    assert read_table(tmp_path / name) == read_table(tmp_path / "a.csv")
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".jsonl"])
+def test_nested_and_absent_fields(tmp_path, suffix):
+    records = [{"n": 1.5, "tags": {"site": "a\nb"}, "path": [1, 2]}, {"n": 2.5, "up": True}]
+    write_frame(pd.DataFrame(records), path := tmp_path / f"a{suffix}")
+    table = read_table(path, columns={"tags": Role.IGNORE} if suffix == ".jsonl" else {})
+    assert table == {"n": [1.5, 2.5], "tags_site": ["a\nb", ""], "path": ["[1,2]", ""], "up": ["", "true"]}
+
+
+@pytest.mark.parametrize("has_state_file", [False, True])
+def test_growing_and_rotated_files_are_fed_once_through_crashes(trial, has_state_file, monkeypatch):
+    monkeypatch.setattr(encoding, "HEADER_BYTES", 100)
+    monkeypatch.setattr(encoding, "BLOCK_ROW_COUNT", 3)
+    cluster, path, crash_count = FakeCluster(0.2), trial.spool / "a.jsonl", 0
+    for start in range(0, 120, 20):
+        if start == 40:
+            compress_file(path.rename(path.with_name("a.jsonl.1")))
+        append_text(path, format_lines(start, start + 10))
+        indices = np.arange(start + 10, start + 20)
+        write_frame(
+            pd.DataFrame({"time": indices, "value": 1000 + indices}), trial.spool / f"{start}.parquet"
+        )
+        state_directory = trial.state_path.parent if has_state_file else None
+        crash_count += feed_through_crashes(trial.spool, cluster, state_directory)
+    assert crash_count and sorted(cluster.list_values()) == list(range(1000, 1120))
+
+
+def test_follow_waits_for_the_rest_of_a_line_and_of_a_parquet_file(trial):
+    text, data = format_lines(0, 6), pd.DataFrame({"time": [6], "value": [1006]}).to_parquet()
+    (path := trial.spool / "a.jsonl").write_text(text[:-4])
+    (parquet_path := trial.spool / "b.parquet").write_bytes(data[:-20])
+    trial.follow_spool(lambda: append_text(path, text[-4:]), lambda: parquet_path.write_bytes(data))
+    assert trial.list_indices() == list(range(7))
+
+
+@pytest.mark.parametrize(
+    ("index", "line", "message"),
+    [
+        (0, "{", "line 1: expected a JSON object"),
+        (6, '{"time": 6, "value": ', "line 7: expected a JSON object"),
+        (6, "[6, 1006]", "line 7: expected a JSON object"),
+        (6, '{"time": 6, "value": "1x"}', "line 7, column 'value'"),
+        (6, '{"time": 6, "value": 1006, "load": 1}', "line 7: the field 'load'"),
+    ],
+)
+def test_malformed_line_is_named_and_loses_no_row(trial, index, line, message, monkeypatch):
+    monkeypatch.setattr(encoding, "HEADER_BYTES", 100)
+    (path := trial.spool / "a.jsonl").write_text(
+        f"{format_lines(0, index)}{line}\n{format_lines(index + 1, 9)}"
+    )
+    with pytest.raises(InvalidInputError, match=f"a.jsonl, {message}"):
+        trial.run_feed()
+    path.write_text(format_lines(0, 9))
+    trial.run_feed()
+    assert trial.list_indices() == list(range(9))
+
+
+def test_line_numbers_count_blank_lines_and_no_line_break_in_a_value(tmp_path):
+    lines = ['\ufeff{"a": 1, "b": "x\\ny"}', "", '{"a": 2}', '{"a": 3}', '{"a": "4x"}']
+    (path := tmp_path / "a.jsonl.gz").write_bytes(gzip.compress("\r\n".join(lines).encode()))
+    with pytest.raises(InvalidInputError, match="line 5, column 'a'"):
+        read_table(path)
+    with pytest.raises(InvalidInputError, match=r"keys \['decimal'\] do not apply"):
+        read_table(path, decimal=",")
+
+
+def test_file_that_is_no_parquet_is_named(tmp_path):
+    (path := tmp_path / "a.parquet").write_text("time,value\n1,2\n")
+    with pytest.raises(InvalidInputError, match=r"a\.parquet, the Parquet rows from 1 on"):
+        read_table(path)
+
+
+def test_other_formats_beside_csv_and_unfinished_parts_are_named_and_not_fed(trial):
+    (trial.spool / "b.jsonl").write_text(format_lines(4, 8))
+    (trial.spool / "_temporary").mkdir()
+    (trial.spool / "_temporary" / "c.jsonl").write_text(format_lines(8, 12))
+    feed_source(trial.spool, cluster := FakeCluster())
+    assert cluster.list_values() == list(range(1004, 1008))
+    trial.write_rows("a.csv", 0, 4)
+    assert any("b.jsonl" in notice for notice in trial.run_feed())
+    assert trial.list_indices() == list(range(4))
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "kafka://user:hunter2@127.0.0.1/topic",
+        "kafka://user:12/hunter2@127.0.0.1/topic",
+        "kafka://127.0.0.1/topic?sasl.password=hunter2",
+        "prometheus+https://user:hunter2@127.0.0.1?query=up",
+        "s3://key:hunter2/x@bucket/prefix",
+        "https://user:hunter2@127.0.0.1/a.csv",
+    ],
+)
+def test_credentials_in_a_url_are_refused_and_not_shown(url):
+    with pytest.raises(InvalidInputError) as caught:
+        parse_location(url)
+    assert "hunter2" not in str(caught.value)

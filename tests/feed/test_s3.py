@@ -1,0 +1,144 @@
+"""A real S3 server, SeaweedFS, with an explicit endpoint and credentials."""
+
+import gzip
+import json
+import os
+import shutil
+
+import pandas as pd
+import pyarrow.fs
+import pytest
+
+from livestage.feed.files import bucket_source
+from livestage.feed.files.access import FileChangedError, open_file
+from livestage.feed.files.opening import open_source
+from livestage.feed.locations import parse_location
+from livestage.feed.notices import Notices
+from livestage.feed.schema import Schema
+from livestage.feed.source import SourceChangedError
+from livestage.protocol.errors import InvalidInputError
+from tests.commands import ROOT
+from tests.feed.receivers import HEADER, CrashError, FakeCluster, format_rows
+from tests.feed.servers import (
+    CallbackNotices,
+    Server,
+    crash_after_batch,
+    feed_through_crashes,
+    feed_url,
+    find_free_ports,
+)
+
+WEED = shutil.which("weed") or shutil.which(ROOT / ".venv" / "seaweedfs" / "bin" / "weed")
+ACCESS_KEY, SECRET_KEY = "feedaccess", "hunter2secret"
+
+pytestmark = pytest.mark.skipif(WEED is None, reason="needs SeaweedFS: see scripts/install-test-packages")
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("s3")
+    credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
+    identity = {"name": "feed", "credentials": credentials, "actions": ["Admin", "Read", "List", "Write"]}
+    (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    names = [f"{part}.port{kind}" for part in ("s3", "master", "volume", "filer") for kind in ("", ".grpc")]
+    ports = find_free_ports(len(names))
+    command = [WEED, "server", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-dir=.", "-master.telemetry=false"]
+    command += [
+        "-master.peers=none",
+        "-master.volumeSizeLimitMB=16",
+        "-volume.max=64",
+        "-volume.minFreeSpace=0",
+    ]
+    command += ["-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock"]
+    command += ["-filer.localSocket=filer.sock", *map("-{}={}".format, names, ports)]
+    server = Server(command, f"http://127.0.0.1:{ports[0]}/healthz", directory)
+    with pytest.MonkeyPatch.context() as patch:
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            patch.delenv(name)
+        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        patch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{ports[0]}")
+        patch.setenv("AWS_ACCESS_KEY_ID", ACCESS_KEY)
+        patch.setenv("AWS_SECRET_ACCESS_KEY", SECRET_KEY)
+        try:
+            server.start_process()
+            pyarrow.fs.S3FileSystem(
+                access_key=ACCESS_KEY,
+                secret_key=SECRET_KEY,
+                region="us-east-1",
+                scheme="http",
+                endpoint_override=f"127.0.0.1:{ports[0]}",
+                allow_bucket_creation=True,
+            ).create_dir("data")
+            yield server
+        finally:
+            server.kill_process()
+
+
+@pytest.fixture
+def url(server, tmp_path):
+    return f"s3://data/{tmp_path.name}"
+
+
+def put_rows(url, start, stop):
+    frame = pd.DataFrame({"time": range(start, stop), "value": range(1000 + start, 1000 + stop)})
+    if url.endswith(".parquet"):
+        data = frame.to_parquet()
+    elif url.endswith(".jsonl.gz"):
+        data = gzip.compress(frame.to_json(orient="records", lines=True).encode())
+    else:
+        data = (HEADER + format_rows(start, stop)).rstrip().encode()
+    with bucket_source.create_file_system().open_output_stream(url.removeprefix("s3://"), None) as stream:
+        stream.write(data)
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".parquet", ".jsonl.gz"])
+def test_objects_are_fed_once_through_crashes(url, tmp_path, suffix):
+    cluster = FakeCluster(0.3)
+    put_rows(f"{url}/b{suffix}", 0, 10)
+    put_rows(f"{url}/c/d{suffix}", 10, 21)
+    assert feed_through_crashes(url, cluster, tmp_path)
+    put_rows(f"{url}/c/d{suffix}", 10, 30)
+    put_rows(f"{url}/a{suffix}", 30, 40)
+    feed_through_crashes(url, cluster, None)
+    assert sorted(cluster.list_values()) == list(range(1000, 1040))
+
+
+def test_overwritten_object_is_refused(url, tmp_path):
+    put_rows(url := f"{url}/a.csv", 0, 8)
+    feed_url(url, cluster := FakeCluster(), tmp_path)
+    put_rows(url, 1, 9)
+    with pytest.raises(SourceChangedError, match=r"a\.csv"):
+        feed_url(url, cluster, tmp_path)
+    assert cluster.list_values() == list(range(1000, 1008))
+
+
+def test_object_that_is_replaced_during_a_read_gives_no_mixed_bytes(url):
+    put_rows(f"{url}/a.csv", 0, 8)
+    files = open_source(parse_location(url), Schema(), Notices()).list_files()
+    with open_file(files["a.csv"]) as opened, pytest.raises(FileChangedError):
+        put_rows(f"{url}/a.csv", 10, 20)
+        opened.read_bytes(0, 100)
+
+
+def test_errors_name_the_cause_and_show_no_credential(url, monkeypatch, capfd):
+    with pytest.raises(InvalidInputError, match="does not exist"):
+        feed_url(url, FakeCluster())
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "hunter2wrong")
+    with pytest.raises(InvalidInputError, match="ACCESS_DENIED") as caught:
+        feed_url(url, FakeCluster())
+    assert "hunter2" not in str(caught.value) + capfd.readouterr().err
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    with pytest.raises(InvalidInputError, match="expected both"):
+        feed_url(url, FakeCluster())
+
+
+def test_follow_continues_after_a_crash_of_the_server(server, url, tmp_path):
+    put_rows(f"{url}/a.csv", 0, 6)
+    feed_url(url, cluster := FakeCluster(), tmp_path)
+    put_rows(f"{url}/b.csv", 6, 12)
+    server.kill_process()
+    crash_after_batch(cluster, 3)
+    notices = CallbackNotices("waiting for the source", server.start_process)
+    with pytest.raises(CrashError):
+        feed_url(url, cluster, tmp_path, should_follow=True, notices=notices)
+    assert cluster.list_values() == list(range(1000, 1012))
