@@ -12,6 +12,7 @@ from livestage.feed.notices import Notices
 from livestage.feed.records import kafka
 from livestage.feed.schema import Role, Schema
 from livestage.feed.source import SourceChangedError, iterate_all_rows
+from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
 from tests.commands import read_json
 from tests.feed.receivers import JOB, CrashError, FakeCluster, feed_source
@@ -167,3 +168,24 @@ def test_errors_show_no_password(broker, tmp_path, monkeypatch, capfd, text):
     with pytest.raises(InvalidInputError) as caught:
         feed_url(broker.url, FakeCluster())
     assert "hunter2" not in str(caught.value) + capfd.readouterr().err
+
+
+@pytest.mark.parametrize("record", [{"other": 1}, {"": 1}, {"time": 1_700_000_001, "Load": 1}])
+def test_record_with_unusable_fields_is_named_and_can_be_skipped(broker, tmp_path, record):
+    records = [{"time": 1_700_000_000 + 300 * index, "load": index % 7} for index in range(200)]
+    broker.send_records(records[:100])
+    feed_url(broker.url, cluster := FakeCluster(), tmp_path, job=JOB)
+    batch_count = len(cluster.batches)
+    broker.send_records([record, *records[100:]])
+    with pytest.raises(InvalidInputError, match="partition 0, offset 100"):
+        feed_url(broker.url, cluster, tmp_path, job=JOB)
+    feed_url(broker.url, cluster, tmp_path, job=JOB, on_invalid="skip")
+    assert len(cluster.batches) == batch_count + 25
+
+
+def test_series_may_span_partitions(broker):
+    for partition in range(2):
+        indices = range(partition, 100, 2)
+        broker.send_records([{"time": 1_700_000_000 + 300 * i, "load": i % 7} for i in indices], partition)
+    (series,) = load_series(parse_location(broker.url))
+    assert (series.name, series.values.tolist()) == ("traffic/load", [index % 7 for index in range(100)])

@@ -153,3 +153,18 @@ def test_credentials_in_a_url_are_refused_and_not_shown(url):
     with pytest.raises(InvalidInputError) as caught:
         parse_location(url)
     assert "hunter2" not in str(caught.value)
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".jsonl"])
+@pytest.mark.parametrize(
+    ("columns", "names"),
+    [
+        ({"text": ["hello, world", "second"]}, ["text"]),
+        ({"0": [1, 2], "1": [3, 4]}, ["0", "1"]),
+        ({"a;b": ["x;2", "y;4"]}, ["a_b"]),
+        ({"unit": ["Mbps", "x"], "zone": ["UTC", "y"]}, ["unit", "zone"]),
+    ],
+)
+def test_header_is_not_guessed(tmp_path, suffix, columns, names):
+    write_frame(pd.DataFrame(columns), path := tmp_path / f"a{suffix}")
+    assert read_table(path) == dict(zip(names, columns.values(), strict=True))

@@ -20,7 +20,7 @@ def test_topic_is_trained_on_once_through_crashes_of_the_feed_and_the_leader(tmp
     (path := tmp_path / "traffic.jsonl").write_text("\n".join(map(json.dumps, records)))
     feed_source(path, expected := FakeCluster(), job=JOB)
     (broker := Broker()).send_records(records[:150])
-    with LocalCluster(tmp_path / "cluster", JOB, 2 * JOB.stage_count) as cluster:
+    with LocalCluster(tmp_path / "cluster", JOB, 2 * JOB.stage_count, store="etcd") as cluster:
         command = build_command("feed", broker.url, "--follow", "--period=0.1", cluster=cluster)
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as feed:
             try:

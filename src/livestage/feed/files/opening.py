@@ -42,7 +42,7 @@ def create_source(
 
         return BucketSource(path, schema, notices, options, index)
     if isinstance(path, SourceUrl):
-        return RecordSource(_create_reader(path, notices, options), schema, notices, options)
+        return RecordSource(_create_reader(path, notices, options), path.name, schema, notices, options)
     if path == STANDARD_INPUT:
         return PipeSource("stdin", sys.stdin.fileno(), schema, notices, options)
     if not (path.is_file() or path.is_dir()):

@@ -15,7 +15,7 @@ from livestage.feed.files import access, identity
 from livestage.feed.files.access import FileChangedError, ListedFile, ReadError, Signature, read_start
 from livestage.feed.files.csv_input import CsvInput
 from livestage.feed.files.identity import Decision, Declarations, FileIndex, FileRecord, Probe, get_key
-from livestage.feed.files.names import Rotations, is_encoded, remove_compression_suffix
+from livestage.feed.files.names import Rotations, get_record_format, is_encoded, remove_compression_suffix
 from livestage.feed.files.scanner import FileScanner, list_row_values, list_text_digests, skip_rows
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, SampleFile
 from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError, UnknownHeaderError
@@ -57,7 +57,10 @@ class ScanHistory:
 def list_samples(files: Mapping[str, ListedFile], should_follow: bool) -> list[SampleFile]:
     rotations, is_complete = Rotations(files), not should_follow
     names = (name for group in rotations.sort_names(files).values() for name in group)
-    return [SampleFile(n, partial(read_start, files[n]), is_complete, rotations.get_stem(n)) for n in names]
+    samples = (
+        SampleFile(n, partial(read_start, files[n]), is_complete, rotations.get_stem(n)) for n in names
+    )
+    return [sample._replace(has_records=bool(get_record_format(sample.name))) for sample in samples]
 
 
 class Scan:

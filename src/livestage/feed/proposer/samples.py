@@ -1,6 +1,8 @@
 """Reads the starts of a source's files, and groups their records by header."""
 
 import codecs
+import csv
+import io
 import itertools
 import re
 from collections import Counter
@@ -49,6 +51,8 @@ class SampleFile(NamedTuple):
     """False if a writer may extend an unterminated last line."""
     stem: str = ""
     """See `Rows.stem`."""
+    has_records: bool = False
+    """The text is from `records.encoding`, so its first line is its header."""
 
 
 class SampleTable(NamedTuple):
@@ -182,7 +186,13 @@ class Sampler:
             self.schema = structs.replace(self.schema, encoding="utf-16")
         text = TextDecoder(file.name, self.schema.encoding).decode_bytes(data, is_end).lstrip("\0")
         text += "\n" * is_end
-        if not self._has_known_first_line(text):
+        if file.has_records:
+            if titles := tuple(map(str.strip, next(csv.reader(io.StringIO(text)), ()))):
+                self._add_layout(file.name, FoundHeader(",", titles, 1))
+            else:
+                self.unread_files.append((file, data, is_end))
+                return
+        elif not self._has_known_first_line(text):
             if (header := find_header(file.name, text, self.schema)) is None:
                 self.unread_files.append((file, data, is_end))
                 return

@@ -18,6 +18,7 @@ HEADER_BYTES = 1 << 20
 Record = Mapping[str, Any]
 """The value of each field: a number, text, a date or `None`."""
 
+_CONVERTED_TYPES = frozenset({dict, list, bool})
 _DECODER = msgspec.json.Decoder(dict[str, Any])
 
 
@@ -38,6 +39,8 @@ def decode_record(data: bytes) -> Record:
 
 def flatten_record(record: Record, prefix: str = "") -> Record:
     """The field `b` of an object `a` becomes `a.b`. A list and a boolean become JSON text."""
+    if not prefix and _CONVERTED_TYPES.isdisjoint(map(type, record.values())):
+        return record
     fields: dict[str, Any] = {}
     for name, value in record.items():
         if isinstance(value, list | bool):
@@ -114,6 +117,11 @@ def iterate_parquet_blocks(file: IO[bytes]) -> Iterator[bytes]:
             )
         return column
 
+    def encode_table(table: pa.Table, quoting_style: str) -> bytes:
+        options = pyarrow.csv.WriteOptions(include_header=False, quoting_style=quoting_style)
+        pyarrow.csv.write_csv(table, text := io.BytesIO(), options)
+        return text.getvalue()
+
     row_count = 0
     try:
         parquet = pyarrow.parquet.ParquetFile(file, page_checksum_verification=True)
@@ -125,9 +133,11 @@ def iterate_parquet_blocks(file: IO[bytes]) -> Iterator[bytes]:
             while any(pa.types.is_struct(field.type) for field in table.schema):
                 table = table.flatten()
             table = pa.table(list(map(convert_column, table.columns)), table.column_names)
-            options = pyarrow.csv.WriteOptions(include_header=not row_count)
-            pyarrow.csv.write_csv(table, text := io.BytesIO(), options)
+            try:
+                text = encode_table(table, "none")  # Text without quotes is read several times as fast.
+            except pa.ArrowInvalid:
+                text = encode_table(table, "needed")
+            yield text if row_count else encode_rows([table.column_names]) + text
             row_count += len(table)
-            yield text.getvalue()
     except pa.ArrowException as error:
         raise RecordError(f"the Parquet rows from {row_count + 1} on: {error}") from error

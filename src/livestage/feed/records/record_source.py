@@ -18,7 +18,7 @@ from livestage.feed.notices import Notices
 from livestage.feed.proposer.samples import SampleFile
 from livestage.feed.records.encoding import Record, RecordError, encode_records, list_field_names
 from livestage.feed.rows import RejectedRow
-from livestage.feed.schema import Role, Schema, SchemaError, format_setting
+from livestage.feed.schema import Role, SampleTooSmallError, Schema, SchemaError, format_setting
 from livestage.feed.source import Chunk, Position
 from livestage.protocol.errors import InvalidInputError
 
@@ -63,10 +63,13 @@ class RecordReader(Protocol):
 
 
 class RecordSource(CsvInput):
-    def __init__(self, reader: RecordReader, schema: Schema, notices: Notices, options: ReadOptions) -> None:
+    def __init__(
+        self, reader: RecordReader, stem: str, schema: Schema, notices: Notices, options: ReadOptions
+    ) -> None:
+        """`stem` is the `Rows.stem` of all partitions, since a series may span them."""
         super().__init__(reader.name, schema, notices, options)
         check_record_schema(reader.name, schema)
-        self._reader = reader
+        self._reader, self._stem = reader, stem
         self._outage_count = 0
 
     def describe_lag(self) -> str | None:
@@ -90,9 +93,12 @@ class RecordSource(CsvInput):
             with self._tolerate_outage(), contextlib.closing(self._reader.read_blocks(dict(read))) as blocks:
                 for block in (block for block in blocks if block.entries):
                     self._check_offsets(block, read.get(block.partition, Position()))
-                    if None in self._select_headers(block) and not self._propose_layouts([block]):
+                    earlier_schema = self.schema
+                    if (admitted := self._admit_fields(block)) is None:
                         break
-                    yield from self._convert_block(block, positions)
+                    if self.schema is not earlier_schema and self.options.propose_series is None:
+                        yield None  # The feed stores the layout, so that a key can name its new columns.
+                    yield from self._convert_block(admitted, positions)
                     read[block.partition] = Position(block.entries[-1].offset, block.entries[-1].digest)
             if not self.options.should_follow:
                 return
@@ -139,12 +145,27 @@ class RecordSource(CsvInput):
 
         return [select_header(tuple(record)) for record in _list_records(block)]
 
-    def _propose_layouts(self, blocks: Sequence[RecordBlock]) -> bool:
-        """Return `False` if that needs more records."""
+    def _admit_fields(self, block: RecordBlock) -> RecordBlock | None:
+        """Add a layout for new fields, or else mark their records invalid. `None` awaits more records."""
+        if None not in (headers := self._select_headers(block)):
+            return block
+        try:
+            return block if self._propose_layouts([block], should_add=True) else None
+        except SampleTooSmallError:
+            raise
+        except SchemaError as error:
+            invalid = RecordError(f"the record has new fields, which give no valid layout ({error})")
+        pairs = zip(block.entries, headers, strict=True)
+        return block._replace(entries=[e._replace(record=invalid) if h is None else e for e, h in pairs])
+
+    def _propose_layouts(self, blocks: Sequence[RecordBlock], should_add: bool = False) -> bool:
+        """Return `False` if that needs more records. Without `should_add`, known layouts may suffice."""
         groups: dict[tuple[str, ...] | None, list[Record]] = {}
         for block in blocks:
             for header, record in zip(self._select_headers(block), _list_records(block), strict=True):
                 groups.setdefault(header, []).append(record)
+        if not should_add and any(groups):
+            groups.pop(None, None)
         earlier = [name for layout in self.schema.layouts for name in layout.header]
         new_header = tuple(dict.fromkeys([*earlier, *list_field_names(groups.get(None, ()))]))
         if self.options.propose_series is not None and self.schema.id_columns is None:
@@ -153,10 +174,10 @@ class RecordSource(CsvInput):
             roles = {name: Role.ID for title, name in names if title in id_names}
             self.schema = structs.replace(self.schema, columns=roles | self.schema.columns)
         texts = (encode_records(key or new_header, records) for key, records in groups.items() if key != ())
-        samples = [_create_sample(f"the sample of {self.name}", text) for text in texts]
+        samples = [self._create_sample(text) for text in texts]
         if not self.extend_schema(samples, self.options.should_follow):
             return False
-        if any(None in self._select_headers(block) for block in blocks):
+        if None in groups and any(None in self._select_headers(block) for block in blocks):
             raise SchemaError(f"{self.name}: the fields {list(new_header)} are no valid names of columns")
         return True
 
@@ -181,7 +202,7 @@ class RecordSource(CsvInput):
                 indices = offsets.searchsorted(rows.line_numbers + 1)
                 start = positions.get(block.partition, Position())
                 # The cursor has this name for each partition.
-                rows = replace(rows, source_name=f"partition {block.partition}")
+                rows = replace(rows, source_name=f"partition {block.partition}", stem=self._stem)
                 yield Chunk(block.partition, start, rows, offsets[indices], digests[indices])
 
     def _reject_entries(self, partition: str, entries: Sequence[Entry]) -> None:
@@ -194,6 +215,10 @@ class RecordSource(CsvInput):
             if self.options.on_rejected is not None:
                 self.options.on_rejected([RejectedRow(name, offset - 1, str(error), message)])
 
+    def _create_sample(self, text: bytes) -> SampleFile:
+        name = f"the sample of {self.name}"
+        return SampleFile(name, lambda size: text[:size], stem=self._stem, has_records=True)
+
     def _describe_partition(self, partition: str) -> str:
         return f"{self.name}, partition {partition}"
 
@@ -201,7 +226,3 @@ class RecordSource(CsvInput):
 def _list_records(block: RecordBlock) -> list[Record]:
     """An invalid record has no fields."""
     return [{} if isinstance(entry.record, RecordError) else entry.record for entry in block.entries]
-
-
-def _create_sample(name: str, text: bytes) -> SampleFile:
-    return SampleFile(name, lambda size: text[:size])
