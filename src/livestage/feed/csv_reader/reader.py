@@ -16,7 +16,6 @@ from livestage.feed.column_names import is_influx_header, normalize_titles
 from livestage.feed.csv_reader import headers
 from livestage.feed.csv_reader.conversion import TableConverter
 from livestage.feed.csv_reader.records import Records, TextDecoder, match_cells, split_records, to_numpy
-from livestage.feed.files.names import get_record_format
 from livestage.feed.notices import Notices
 from livestage.feed.rows import RejectedRow, Rows
 from livestage.feed.schema import Layout, Schema, SchemaError, UnknownHeaderError
@@ -48,13 +47,14 @@ class CsvReader:
         on_rejected: Callable[[list[RejectedRow]], None] | None = None,
         default_header: tuple[str, ...] | None = None,
         should_check_titles: bool = True,
+        has_records: bool = False,
         record_numbers: NDArray[np.int64] | None = None,
     ) -> None:
         """`default_header` is the `header` of an earlier part, and applies if the file has none.
 
         The proposer, whose schema has no roles yet, turns `should_check_titles` off.
-        Text from `records.encoding` has no lines of the user's, so its records get `record_numbers`, by
-        default 1, 2 and so on.
+        With `has_records`, the text is from `records.encoding` and its lines mean nothing to the user. Its
+        records get `record_numbers` instead, by default 1, 2 and so on.
         """
         self._should_check_titles = should_check_titles
         self._default_header = default_header
@@ -68,7 +68,7 @@ class CsvReader:
         self._layouts = list(map(schema.resolve_layout, schema.layouts))
         self._max_header_line = max((layout.header_line or 0 for layout in self._layouts), default=0)
         self._decoder = TextDecoder(source_name, schema.encoding)
-        self._has_records = record_numbers is not None or get_record_format(source_name) is not None
+        self._has_records = has_records
         self._record_numbers, self._record_count = record_numbers, 0
         if self._has_records:
             check_record_schema(source_name, schema)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from livestage.feed.csv_reader.reader import CsvReader
 from livestage.feed.files.access import ListedFile
 from livestage.feed.files.identity import Declarations
+from livestage.feed.files.names import get_record_format
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.notations import check_notation
 from livestage.feed.proposer.proposal import SeriesProposer, propose_schema
@@ -70,4 +71,5 @@ class CsvInput:
         """A quiet reader only identifies its file, and reports nothing."""
         notices = Notices(lambda _: None) if is_quiet else self.notices
         on_rejected = None if is_quiet else self.options.on_rejected
-        return CsvReader(name, schema or self.schema, notices, on_rejected, default_header=header)
+        has_records = get_record_format(name) is not None
+        return CsvReader(name, schema or self.schema, notices, on_rejected, header, has_records=has_records)

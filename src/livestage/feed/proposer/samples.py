@@ -206,7 +206,13 @@ class Sampler:
                 header = find_header(file.name, f"{line}\n0\n", Schema())
                 if header and is_influx_header(header.titles):
                     self._add_layout(file.name, header)
-        reader = CsvReader(file.name, self.schema, Notices(lambda _: None), should_check_titles=False)
+        reader = CsvReader(
+            file.name,
+            self.schema,
+            Notices(lambda _: None),
+            should_check_titles=False,
+            has_records=file.has_records,
+        )
         head = text[:MIN_FILE_SAMPLE_BYTES]
         yield from (SampleTable(file, table, head) for table in reader.split_tables(data, is_end))
 

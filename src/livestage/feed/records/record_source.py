@@ -192,7 +192,9 @@ class RecordSource(CsvInput):
             offsets = np.array([entry.offset for entry in entries], np.int64)
             digests = np.array([entry.digest for entry in entries], np.uint64)
             on_rejected = self.options.on_rejected
-            reader = CsvReader(name, self.schema, self.notices, on_rejected, record_numbers=offsets - 1)
+            reader = CsvReader(
+                name, self.schema, self.notices, on_rejected, has_records=True, record_numbers=offsets - 1
+            )
             try:
                 parts = reader.read_rows(encode_records(header, records), is_end=True)
             except SchemaError as error:

@@ -1,0 +1,37 @@
+# Sources other than CSV files
+
+**Problem.** Operators' data is in Parquet, JSON lines, S3, Kafka and Prometheus. The feed's inference of times, ids and counters, and its identity of files, worked only on CSV text.
+
+## Options
+
+| | |
+|---|---|
+| A typed reader for each format | Not built. The proposer works on cells of text, so each rule about times, ids and counters would exist twice, and a file that is converted would lose its identity |
+| **Write each record as CSV text** | Chosen. Parquet and JSON lines are decoders like gzip, S3 is another way to list and open files, and Kafka and Prometheus yield records with offsets to one `RecordSource` |
+
+It costs speed. `load_series` of 1,000,000 rows in 1,000 series, on one core of a machine with a load of 65 to 100, three alternating runs in seconds. The two columns are separate runs:
+
+| | First version | Now |
+|---|---|---|
+| CSV | 7.6, 5.1, 4.7 | 4.7, 4.5, 4.1 |
+| Parquet | 23.7, 18.9, 21.2 | 5.6, 4.9, 4.1 |
+| JSON lines | 27.1, 25.3, and one run that was cut off | 18.3, 12.6, 12.3 |
+
+Arrow quotes every string, and text with quotes takes the reader's slow path. Parquet blocks are now written without quotes where that is possible. Flat JSON records skip the flattening.
+JSON lines are still decoded by a Python loop, several times for each file, and a growing file from its start. The network sources' speed was not measured.
+
+## What failed
+
+- The proposer guessed the header of the generated text. It refused a file with only text, and split a field `a;b` in two. The header is now given.
+- A Kafka record with unrelated fields stopped the feed without an offset, and could not be skipped. Fields that give no layout now make their record invalid.
+- A series without an id was named after its partition. The topic is now the stem of all partitions.
+
+## Prometheus
+
+It has no offsets, so one is made of the sample's time and its index among the samples of that time. That holds only for times whose samples are all stored, hence `delay`.
+The API cannot list samples by their arrival, so a later one is missed. After each window the reader asks for the last sample of the one before: retention deletes the oldest first, so that proves that it has left no gap.
+
+## Pacing
+
+Deriving `--rows-per-batch` from the data's rate was rejected without a run: it cannot go below one row, and a history would be read at the speed of real time. Batches are due by the clock instead.
+They pause when the source does, since training on the same windows would hide a dead source from the alerts.
