@@ -61,7 +61,7 @@ In-place operators are left out, since `x[:, 1:] = x[:, :-1]` would race between
 | Blocks in int8, a scale for each output feature (kept) | 3.702 | 0.99 |
 | Only the output layer in int8 | 3.832 | 0.34 |
 
-The kept form transposes the weight once a step. The last row is an `nn.Linear`, and so is not new. No training run has compared `Conv1D`, frozen weights or the new masks with float32.
+The kept form transposes the weight once a step. The last row had [another cause](int8-outliers.md). No training run has compared `Conv1D`, frozen weights or the new masks with float32.
 
 ## What stands in the way
 

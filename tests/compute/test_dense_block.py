@@ -74,6 +74,15 @@ def test_gradients_equal_those_of_separate_operators(monkeypatch, options, toler
         assert error <= (0.03 if is_dithered else tolerance), name
 
 
+@pytest.mark.parametrize(("compute_version", "max_length"), [(2, 64), (COMPUTE_VERSION, 2048)])
+def test_each_compute_version_keeps_its_longest_fused_row(compute_version, max_length):
+    """Logged steps depend on whether a block was fused."""
+    job = replace(create_pipeline({})[0].job, compute_version=compute_version)
+    (block,) = LocalPipeline(job).executors[1].built.gradients.direct_blocks
+    assert block.supports_input(torch.empty(1, max_length, OPTIONS["width"]))
+    assert not block.supports_input(torch.empty(1, max_length + 1, OPTIONS["width"]))
+
+
 def test_bits_depend_on_neither_form_nor_core_count():
     results = set()
     for form, core_count in itertools.product(_native.list_kernel_forms(), (1, 3)):

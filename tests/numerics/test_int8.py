@@ -174,3 +174,28 @@ def test_transposed_weight_gives_the_same_products(shape):
     input, gradient = torch.randn(5, shape[1]), torch.randn(5, shape[0])
     assert torch.equal(actual.compute_output(input, None), expected.compute_output(input, None))
     assert torch.equal(actual.compute_input_gradient(gradient), expected.compute_input_gradient(gradient))
+
+
+@pytest.mark.parametrize("outlier_rows", [[], [1, 2, 17, 36], list(range(37))], ids=len)
+@pytest.mark.parametrize("is_backward", [False, True])
+def test_only_rows_with_outliers_get_a_product_of_their_rounding_errors(outlier_rows, is_backward) -> None:
+    inputs, weight, gradients = create_operands(37, 1100, 1100)
+    weight /= weight.abs().amax(1, keepdim=True)
+    rows, bias = (gradients, None) if is_backward else (inputs, torch.randn(1100))
+    rows[outlier_rows, 1090] = 100 * rows[outlier_rows].abs().amax(1)
+    rows[20, :BLOCK_DEPTH] *= 20 in outlier_rows  # A block of zeros has no outliers.
+    quantized = QuantizedWeight(*weight.shape)
+    quantized.quantize_stale_rows(weight)
+    integers, scales = quantize_rows(weight)
+    if is_backward:
+        plain, actual = (quantized.compute_input_gradient(rows, flag) for flag in (False, True))
+        rows, integers, scales = rows * scales.T, integers.T, torch.ones_like(scales)
+    else:
+        plain, actual = (quantized.compute_output(rows, bias, flag) for flag in (False, True))
+    residuals = torch.cat(
+        [block - torch.mul(*quantize_rows(block)) for block in rows.split(BLOCK_DEPTH, 1)], 1
+    )
+    weight_blocks = [(block, scales) for block in integers.split(BLOCK_DEPTH, 1)]
+    expected = plain.clone()
+    expected[outlier_rows] = multiply_blocks(residuals, weight_blocks, plain)[outlier_rows]
+    assert torch.equal(actual, expected)

@@ -106,7 +106,7 @@ class InferenceExecutor(TorchStageExecutor):
         with MODEL_CODE_LOCK:
             set_evaluation_mode(module)
         if self._options.matmul_precision == "int8":
-            quantize_linear_layers(module)
+            quantize_linear_layers(module, self._model)
         self._create_contract()  # Its snapshot has the evaluation mode.
 
     def _discard_unexported_state(self) -> None:

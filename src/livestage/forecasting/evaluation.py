@@ -80,7 +80,7 @@ class Forecaster:
 
     def quantize_layers(self) -> None:
         """Use int8 products from now on, as the fleet does with that `matmul_precision`."""
-        quantize_linear_layers(self._module)
+        quantize_linear_layers(self._module, self._model)
         install_threaded_operators()
         self._is_int8 = True
 

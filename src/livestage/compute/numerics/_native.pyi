@@ -132,6 +132,7 @@ def compute_int8_product(
     shape: tuple[int, int],
     packed: NDArray[np.uint8],
     is_transposed: bool,
+    refines_outliers: bool,
     inputs: _Floats,
     bias: _Floats,
     outputs: _Floats,

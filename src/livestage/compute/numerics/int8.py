@@ -50,18 +50,33 @@ class QuantizedWeight:
             _native.pack_quantized_weight(self._shape, self._packed, integers.numpy(), scales.numpy())
             self.is_stale = False
 
-    def compute_output(self, input: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
-        """Return `input @ weight.T + bias`."""
-        return self._multiply(input, False, _NO_BIAS if bias is None else _read_array(bias))
+    def compute_output(
+        self, input: torch.Tensor, bias: torch.Tensor | None, refines_outliers: bool = False
+    ) -> torch.Tensor:
+        """Return `input @ weight.T + bias`.
 
-    def compute_input_gradient(self, output_gradient: torch.Tensor) -> torch.Tensor:
+        With `refines_outliers`, a row with outliers gets a second product, of its rounding errors.
+        """
+        return self._multiply(input, False, refines_outliers, _NO_BIAS if bias is None else _read_array(bias))
+
+    def compute_input_gradient(
+        self, output_gradient: torch.Tensor, refines_outliers: bool = False
+    ) -> torch.Tensor:
         """Return `output_gradient @ weight`."""
-        return self._multiply(output_gradient, True, _NO_BIAS)
+        return self._multiply(output_gradient, True, refines_outliers, _NO_BIAS)
 
-    def _multiply(self, rows: torch.Tensor, is_transposed: bool, bias: NDArray[np.float32]) -> torch.Tensor:
+    def _multiply(
+        self, rows: torch.Tensor, is_transposed: bool, refines_outliers: bool, bias: NDArray[np.float32]
+    ) -> torch.Tensor:
         result = rows.new_empty((*rows.shape[:-1], self._shape[is_transposed]))
         _native.compute_int8_product(
-            self._shape, self._packed, is_transposed, _read_array(rows), bias, result.numpy()
+            self._shape,
+            self._packed,
+            is_transposed,
+            refines_outliers,
+            _read_array(rows),
+            bias,
+            result.numpy(),
         )
         return result
 

@@ -31,6 +31,8 @@ class LinearMode:
     """False for steps of version 0.1, which also deferred frozen layers and `autograd.grad` calls."""
     copies_operands: bool = False
     """Autograd and model code may write to an input or an output gradient before its deferred product."""
+    refines_outliers: bool = False
+    """As in `QuantizedWeight.compute_output`. False for the built-in forecaster and for earlier versions."""
     quantized_weights: QuantizedWeights | None = None
     """Set in a step whose `matmul_precision` is "int8"."""
     is_multiplying: bool = False
@@ -165,7 +167,7 @@ class _LinearFunction(torch.autograd.Function):
         # For an input of another shape, `linear` raises PyTorch's own error.
         input_count = weight.shape[not layer.is_transposed]
         if (cache := layer.quantized_weights) is not None and input.shape[-1:] == (input_count,):
-            return layer.quantize_weight(cache).compute_output(input, bias)
+            return layer.quantize_weight(cache).compute_output(input, bias, layer.mode.refines_outliers)
         output = layer.multiply_in_float32(
             nn.functional.linear, input, layer.transpose_if_needed(weight), bias
         )
@@ -182,7 +184,9 @@ class _LinearFunction(torch.autograd.Function):
             and layer.mode.is_deferring
             and not torch.is_grad_enabled()
         ):
-            input_gradient = layer.quantize_weight(cache).compute_input_gradient(gradient)
+            input_gradient = layer.quantize_weight(cache).compute_input_gradient(
+                gradient, layer.mode.refines_outliers
+            )
         else:  # Model code may differentiate or batch a backward pass that it starts.
             input_gradient = layer.multiply_in_float32(gradient.matmul, layer.transpose_if_needed(weight))
         if layer.allows_frozen_weight and not context.needs_input_grad[1]:

@@ -130,12 +130,27 @@ TaskList plan_product(std::vector<Int8Term> terms, const float* addend, int64_t 
 }
 
 void compute_int8_product(const float* inputs, int64_t row_count, const PackedWeight& weight,
-                          bool is_transposed, const float* bias, float* outputs) {
+                          bool is_transposed, bool refines_outliers, const float* bias, float* outputs) {
   const PackedMatrix& b = is_transposed ? weight.transposed : weight.matrix;
   PackedMatrix a(row_count, b.depth);
   a.data = operand_buffer.reserve<uint8_t>(a.count_bytes());
   const float* factors = is_transposed ? weight.matrix.get_scales(0) : nullptr;
   run_phases({{plan_row_packing(inputs, factors, a)}, {plan_product({{a, b}}, bias, 0, outputs)}});
+  if (!refines_outliers) return;
+  const std::vector<int64_t> rows = find_outlier_rows(a);
+  if (rows.empty()) return;
+  PackedMatrix residuals(rows.size(), b.depth);
+  residuals.data = a.data;
+  // The rows are gathered for the product, unless they are all rows.
+  const int64_t width = b.row_count, gathered_count = residuals.row_count < row_count ? rows.size() : 0;
+  const std::unique_ptr<float[]> gathered(new float[gathered_count * width]);
+  float* sums = gathered_count > 0 ? gathered.get() : outputs;
+  for (int64_t i = 0; i < gathered_count; ++i)
+    std::copy_n(outputs + rows[i] * width, width, sums + i * width);
+  run_phases({{plan_residual_packing(inputs, factors, rows.data(), residuals)},
+              {plan_product({{residuals, b}}, sums, width, sums)}});
+  for (int64_t i = 0; i < gathered_count; ++i)
+    std::copy_n(sums + i * width, width, outputs + rows[i] * width);
 }
 
 WeightGradient::WeightGradient(const RowList& output_gradients, const RowList& inputs, bool is_transposed,

@@ -21,9 +21,10 @@ struct Int8Term {
 TaskList plan_product(std::vector<Int8Term> terms, const float* addend, int64_t addend_row_stride, float* c);
 
 // outputs = inputs weight^T + bias or, with `is_transposed`, inputs weight + bias, for `row_count` rows.
-// `bias` may be null.
+// `bias` may be null. With `refines_outliers`, the chain of each row of `find_outlier_rows` continues with
+// the product of that row's rounding errors.
 void compute_int8_product(const float* inputs, int64_t row_count, const PackedWeight& weight,
-                          bool is_transposed, const float* bias, float* outputs);
+                          bool is_transposed, bool refines_outliers, const float* bias, float* outputs);
 
 // The rows of a matrix, which need not be adjacent.
 struct RowList {

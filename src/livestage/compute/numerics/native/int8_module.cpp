@@ -45,10 +45,10 @@ PyObject* pack_weight(PyObject*, PyObject* arguments) {
 
 PyObject* compute_product(PyObject*, PyObject* arguments) {
   WeightShape shape;
-  int is_transposed;
+  int is_transposed, refines_outliers;
   Buffer packed, inputs, bias, outputs;
-  if (!PyArg_ParseTuple(arguments, "O&y*py*y*w*", parse_shape, &shape, &packed, &is_transposed, &inputs,
-                        &bias, &outputs)) {
+  if (!PyArg_ParseTuple(arguments, "O&y*ppy*y*w*", parse_shape, &shape, &packed, &is_transposed,
+                        &refines_outliers, &inputs, &bias, &outputs)) {
     return nullptr;
   }
   PackedWeight weight(shape.output_count, shape.input_count);
@@ -60,8 +60,8 @@ PyObject* compute_product(PyObject*, PyObject* arguments) {
   }
   if (row_count == 0) Py_RETURN_NONE;
   return run_without_gil([&] {
-    compute_int8_product(inputs.get_floats(), row_count, weight, is_transposed, bias.get_floats(),
-                         outputs.get_floats());
+    compute_int8_product(inputs.get_floats(), row_count, weight, is_transposed, refines_outliers,
+                         bias.get_floats(), outputs.get_floats());
   });
 }
 

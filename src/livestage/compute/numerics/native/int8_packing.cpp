@@ -16,6 +16,9 @@ constexpr int64_t STRIP_COLUMNS =
     512;  // `pack_columns` reads a block of this width twice, once from the cache.
 constexpr int64_t PREFETCH_ROW_DISTANCE = 4;
 constexpr int64_t MIN_ELEMENTS_PER_TASK = 1 << 14;
+// Below this mean magnitude of a block's integers, the mean rounding error of 1/4 is more than 1/16 of it.
+// Logged steps depend on this value.
+constexpr int64_t MIN_MEAN_MAGNITUDE = 4;
 
 thread_local ScratchBuffer row_buffer;
 
@@ -85,26 +88,62 @@ __attribute__((target("avx2"))) void multiply_elements(const float* values, cons
   for (int64_t k = 0; k < count; ++k) products[k] = values[k] * factors[k];
 }
 
-void pack_row_panel(const float* values, const float* factors, const ValueWriter& write_values, int64_t block,
-                    int64_t panel, const PackedMatrix& target) {
+// Returns one block of a row, multiplied by `factors` in `buffer` unless that is null.
+const float* scale_row_block(const float* values, const float* factors, int64_t block, int64_t count,
+                             float* buffer) {
+  if (factors == nullptr) return values;
+  multiply_elements(values, factors + block * BLOCK_DEPTH, count, buffer);
+  return buffer;
+}
+
+// `residuals` may be `values`.
+__attribute__((target("avx2"))) void compute_residuals(const float* values, int64_t count, float* residuals) {
+  const Int8Kernels& kernels = get_selected_form().int8;
+  alignas(CACHE_LINE_BYTES) uint8_t integers[BLOCK_DEPTH];
+  const Scaling scaling = compute_scaling(kernels.find_max_magnitude(values, count));
+  kernels.round_row(values, count, scaling.factor, 0, integers);
+  for (int64_t k = 0; k < count; ++k) residuals[k] = values[k] - int8_t(integers[k]) * scaling.scale;
+}
+
+// `read_block(row, block, buffer)` returns the values of one block of a row, which it may store in `buffer`.
+template <typename BlockReader>
+void pack_row_panel(const BlockReader& read_block, int64_t block, int64_t panel, const PackedMatrix& target) {
   const Int8Kernels& kernels = get_selected_form().int8;
   const int64_t depth = target.get_depth(block), padded_depth = target.get_padded_depth(block);
   alignas(CACHE_LINE_BYTES) uint8_t integers[PANEL_ROWS][BLOCK_DEPTH];
-  alignas(CACHE_LINE_BYTES) float products[BLOCK_DEPTH];
+  alignas(CACHE_LINE_BYTES) float buffer[BLOCK_DEPTH];
   for (int64_t i = 0, row = panel * PANEL_ROWS; i < PANEL_ROWS; ++i, ++row) {
     const int64_t count = row < target.row_count ? depth : 0;
-    const float* source = count > 0 ? values + row * target.depth + block * BLOCK_DEPTH : nullptr;
-    if (count > 0 && write_values) write_values(source - values, count);
-    if (factors != nullptr) {
-      multiply_elements(source, factors + block * BLOCK_DEPTH, count, products);
-      source = products;
-    }
+    const float* source = count > 0 ? read_block(row, block, buffer) : buffer;
     const Scaling scaling = compute_scaling(kernels.find_max_magnitude(source, count));
     target.get_scales(block)[row] = scaling.scale;
     target.get_sums(block)[row] = kernels.round_row(source, count, scaling.factor, 0, integers[i]);
     std::fill(integers[i] + count, integers[i] + padded_depth, 0);
   }
   interleave_rows<false>(&integers[0][0], BLOCK_DEPTH, padded_depth, target.get_panel(block, panel));
+}
+
+template <typename BlockReader>
+TaskList plan_row_panels(const PackedMatrix& target, BlockReader read_block) {
+  const int64_t size = divide_up(MIN_ELEMENTS_PER_TASK, PANEL_ROWS * target.get_depth(0));
+  return divide_range(target.panel_count * target.block_count, size, [=](int64_t start, int64_t stop) {
+    for (int64_t index = start; index < stop; ++index)
+      pack_row_panel(read_block, index % target.block_count, index / target.block_count, target);
+  });
+}
+
+// Stores, for each row of a panel of operand A, the sum of its integers' absolute values.
+__attribute__((target("avx2"))) void sum_magnitudes(const uint8_t* panel, int64_t depth, int32_t* sums) {
+  const __m256i byte_ones = _mm256_set1_epi8(1), word_ones = _mm256_set1_epi16(1);
+  for (int half = 0; half < 2; ++half) {
+    __m256i total = _mm256_setzero_si256();
+    for (int64_t k = 0; k < depth; k += GROUP_DEPTH) {
+      const __m256i group = reinterpret_cast<const __m256i*>(panel + k * PANEL_ROWS)[half];
+      const __m256i pairs = _mm256_maddubs_epi16(_mm256_abs_epi8(group), byte_ones);
+      total = _mm256_add_epi32(total, _mm256_madd_epi16(pairs, word_ones));
+    }
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(sums) + half, total);
+  }
 }
 
 // Packs one block of up to STRIP_COLUMNS columns, and adds each column to its element of `column_sums`.
@@ -222,12 +261,38 @@ void pack_quantized_panel(const uint8_t* integers, const float* scales, int64_t 
 
 TaskList plan_row_packing(const float* values, const float* factors, const PackedMatrix& target,
                           ValueWriter write_values) {
-  const int64_t size = divide_up(MIN_ELEMENTS_PER_TASK, PANEL_ROWS * target.get_depth(0));
-  return divide_range(target.panel_count * target.block_count, size, [=](int64_t start, int64_t stop) {
-    for (int64_t index = start; index < stop; ++index) {
-      pack_row_panel(values, factors, write_values, index % target.block_count, index / target.block_count,
-                     target);
+  return plan_row_panels(target, [=](int64_t row, int64_t block, float* buffer) {
+    const int64_t offset = row * target.depth + block * BLOCK_DEPTH, count = target.get_depth(block);
+    if (write_values) write_values(offset, count);
+    return scale_row_block(values + offset, factors, block, count, buffer);
+  });
+}
+
+std::vector<int64_t> find_outlier_rows(const PackedMatrix& operand) {
+  std::vector<int64_t> rows;
+  for (int64_t panel = 0, first_row = 0; panel < operand.panel_count; ++panel, first_row += PANEL_ROWS) {
+    bool has_outliers[PANEL_ROWS] = {};
+    for (int64_t block = 0; block < operand.block_count; ++block) {
+      int32_t sums[PANEL_ROWS];
+      sum_magnitudes(operand.get_panel(block, panel), operand.get_padded_depth(block), sums);
+      for (int64_t i = 0; i < PANEL_ROWS; ++i) {
+        const bool has_values = operand.get_scales(block)[first_row + i] > 0;  // False for NaN and padding.
+        has_outliers[i] |= has_values && sums[i] < MIN_MEAN_MAGNITUDE * operand.get_depth(block);
+      }
     }
+    for (int64_t i = 0; i < PANEL_ROWS; ++i) {
+      if (has_outliers[i]) rows.push_back(first_row + i);
+    }
+  }
+  return rows;
+}
+
+TaskList plan_residual_packing(const float* values, const float* factors, const int64_t* rows,
+                               const PackedMatrix& target) {
+  return plan_row_panels(target, [=](int64_t row, int64_t block, float* buffer) {
+    const int64_t offset = rows[row] * target.depth + block * BLOCK_DEPTH, count = target.get_depth(block);
+    compute_residuals(scale_row_block(values + offset, factors, block, count, buffer), count, buffer);
+    return buffer;
   });
 }
 

@@ -78,6 +78,14 @@ using ValueWriter = std::function<void(int64_t offset, int64_t count)>;
 TaskList plan_row_packing(const float* values, const float* factors, const PackedMatrix& target,
                           ValueWriter write_values = {});
 
+// Returns the rows of operand A in which a block has outliers: its integers' mean magnitude is so low that
+// rounding has lost a large part of the small values.
+std::vector<int64_t> find_outlier_rows(const PackedMatrix& operand);
+
+// Like `plan_row_packing`, but quantizes the rounding errors that it leaves in `rows`, which `target` counts.
+TaskList plan_residual_packing(const float* values, const float* factors, const int64_t* rows,
+                               const PackedMatrix& target);
+
 // Quantizes the transpose of `rows`, with a scale for each column and block, and adds `offset` to the
 // integers. Unless `column_sums` is null, it gets each column's float32 sum: in row order, and then in block
 // order.
