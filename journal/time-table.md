@@ -93,3 +93,8 @@ Neither violated a promise.
 | The last ones | Ordinary servers at the end of the dependency chain | In three of five steps, a server whose passes took 1.0 to 2.4 times the median, although it had half to two thirds of the work | In four of five steps, one of two servers with passes of 1.7 to 3.6 times the median |
 
 Two steps are in flight, so a phase's times include work on the other one.
+
+## Pushed further
+
+The last questions for 240 machines: how does the last release do on the same machines, does the example job with its five times larger batches keep up,
+do 16,384 tokens that are computed once, and what limits the job at 32,768?
