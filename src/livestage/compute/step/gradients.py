@@ -211,7 +211,9 @@ def _list_matrices(module: nn.Module) -> list[tuple[nn.Parameter, nn.Parameter |
     exempt_ids = {
         id(layer._parameters.get("weight"))
         for layer in module.modules()
-        if type(layer) is not nn.Linear and type(layer).forward is nn.Linear.forward
+        if isinstance(layer, nn.Linear)
+        and type(layer) is not nn.Linear
+        and type(layer).forward is nn.Linear.forward
     }
     return [
         (
