@@ -46,9 +46,9 @@ the update. It adds four round trips to its stage's median member, and the queue
 After each commit, the leader puts the fastest holders into the first slots. It leaves a leading holder out if a second shard on
 another is 15% faster. Holders without a leading shard still compute one, so their estimates stay current.
 
-**Fast servers are shared among the stages.** A server is slow if its median over one to five minutes is twice the time of its
-stage's fastest holder. A stage that has fewer fast members than its share, and than commits wait for, takes a fast spare or a member
-of a stage with more. It gives up a slow one. The count of fast members only becomes more even, so the moves end.
+**Fast servers are shared among the stages.** A server is slow if its median over one to five minutes is twice the time of the
+slowest stage's fastest holder. A stage that has fewer fast members than its share, and than commits wait for, takes a fast spare or a member
+of a stage with more. It gives up a slow one. A leader takes each server from a stage for its speed at most once, so the moves end.
 
 **A source that races is not probed.** The second sender covers a broken link, so a late answer could only cause a useless switch.
 Its gain is not measured, since the simulator has no late answers of that kind.
@@ -116,3 +116,7 @@ and the search for holders that delay every commit, remain too: they cover fault
 - A stage that had given up a slow holder took it back, since a spare with that stage's files ranked first. The server moved 20 times
   a second. A stage that lacks fast members now prefers a fast spare.
 - Measuring against the second fastest holder found no slow server in a stage with one fast holder.
+- Measuring against the own stage's fastest holder never ended the moves. One holder that was three times faster made the rest of its
+  stage slow, and each of them became fast again in the next stage. Twelve servers made 108 copies in 20 minutes, for no gain. With one base
+  for all stages they make none. A stage with over twice the others' work still sets that base itself, hence the limit of one move.
+  The cost is that a stage with little work keeps its slow holders until they need twice the base.

@@ -73,3 +73,34 @@ def test_slow_episode_moves_no_server(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(speeds, "_MIN_LASTING_SAMPLE_COUNT", 1)
     monkeypatch.setattr(speeds, "_MAX_LASTING_SAMPLE_COUNT", 1)
     assert count_copies_after_a_slow_episode() > 0
+
+
+def test_very_fast_holder_moves_no_server() -> None:
+    with create_simulation(settings=replace(SETTINGS, server_count=13)) as simulation:
+        simulation.warm_up()
+        old_copy_count = simulation.scheduler.coverage["learner_added"]
+        slow_down_holders(simulation, 1, slowdown=0.3)
+        simulation.scheduler.run_for(80)
+        assert simulation.scheduler.coverage["learner_added"] == old_copy_count
+
+
+def test_moves_end_although_no_server_is_fast_enough_for_a_stage(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Stage 0 has three times the work and one very fast holder, so every other server is slow there."""
+    monkeypatch.setattr(speeds, "_MIN_LASTING_SAMPLE_COUNT", 1)
+    monkeypatch.setattr(speeds, "_MAX_LASTING_SAMPLE_COUNT", 1)
+    with create_simulation(settings=replace(SETTINGS, server_count=8, holders_per_stage=4)) as simulation:
+        simulation.warm_up()
+        cluster, coverage = simulation.cluster, simulation.scheduler.coverage
+        fast_node, copy_counts = cluster.get_holders(0)[0], [coverage["learner_added"]]
+
+        def apply_stage_work() -> None:
+            for stage, slowdown in enumerate((3.0, 1.0)):
+                for node in cluster.get_holders(stage):
+                    node.compute_slowdown = 1.0 if node is fast_node else slowdown
+            simulation.scheduler.call_later(0.5, apply_stage_work)
+
+        apply_stage_work()
+        for duration_s in (100, 50):
+            simulation.scheduler.run_for(duration_s)
+            copy_counts.append(coverage["learner_added"])
+        assert copy_counts[0] < copy_counts[1] == copy_counts[2]

@@ -152,6 +152,7 @@ class Membership:
                     observation.observe_learner(server, worker.report, index, self._committer, state.term)
         for name, server in roster.servers.items() if roster.is_sharded else ():
             server.lasting_slowdown = self._assignments.speeds.get_lasting_slowdown(name)
+            server.has_changed_stage = self._assignments.speeds.has_changed_stage(name)
         for name in self._effectiveness.problems.keys() & roster.servers.keys():
             server, report = roster.servers[name], self._fleet.workers[name].report
             server.is_effective = False

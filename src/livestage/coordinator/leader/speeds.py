@@ -26,6 +26,7 @@ class Speeds:
         self._slowdowns: dict[str, deque[float]] = {}
         """They stay with a server that leaves its stage."""
         self._lasting_slowdowns: dict[str, float] = {}
+        self._measured_stages: dict[str, set[int]] = {}
         self._sample_time = -math.inf
 
     def estimate_step_times(self, holders: Iterable[WorkerState], shard_count: float = 1) -> dict[str, float]:
@@ -37,8 +38,11 @@ class Speeds:
         }
 
     def get_lasting_slowdown(self, name: str) -> float | None:
-        """Return its median time of the last minutes, in times of its stage's fastest holder."""
+        """Return its median time of the last minutes, relative to the slowest stage's fastest holder."""
         return self._lasting_slowdowns.get(name)
+
+    def has_changed_stage(self, name: str) -> bool:
+        return len(self._measured_stages.get(name, ())) > 1
 
     def handle_commit(self, spec: StepSpec, now: float) -> None:
         if not spec.is_sharded:
@@ -51,14 +55,16 @@ class Speeds:
             self._sample_slowdowns()
 
     def _sample_slowdowns(self) -> None:
-        """Stages can differ in their work, so only the times within one stage are comparable."""
+        """All stages share one base, or one very fast holder would make the rest of its stage slow."""
         self._slowdowns = {
             name: item for name, item in self._slowdowns.items() if name in self._fleet.workers
         }
-        for stage in self._fleet.stages:
-            times_s = self.estimate_step_times(stage.holders)
-            base_s = min(times_s.values(), default=0.0)
+        self._measured_stages = {name: self._measured_stages[name] for name in self._slowdowns}
+        stage_times_s = [self.estimate_step_times(stage.holders) for stage in self._fleet.stages]
+        base_s = max(min(times_s.values(), default=0.0) for times_s in stage_times_s)
+        for index, times_s in enumerate(stage_times_s):
             for name, time_s in times_s.items():
+                self._measured_stages.setdefault(name, set()).add(index)
                 samples = self._slowdowns.setdefault(name, deque(maxlen=_MAX_LASTING_SAMPLE_COUNT))
                 samples.append((time_s + TIMEOUTS.tick_s) / (base_s + TIMEOUTS.tick_s))
         self._lasting_slowdowns = {

@@ -15,7 +15,7 @@ from livestage.coordinator.placement.desired_state import (
     list_spares,
 )
 from livestage.coordinator.placement.retirement import can_move
-from livestage.coordinator.placement.roster import Roster, Server, count_hosts
+from livestage.coordinator.placement.roster import MAX_FAST_SLOWDOWN, Roster, Server, count_hosts
 from livestage.protocol.messages import Role
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS
@@ -162,13 +162,20 @@ def _list_offered_members(roster: Roster, donor: StagePlan, taker: StagePlan) ->
         is_steady = taker.members == taker.stage.holders and not (
             taker.stage.learners or donor.stage.learners
         )
-        measured = (
-            server for server in donor.effective if is_steady and server.is_fast and server.lasting_slowdown
-        )
-        offered += filter(donor.keeps_quorum_without, measured)
+        offered += filter(donor.keeps_quorum_without, _list_fast_members(donor) if is_steady else ())
     elif taker.target > roster.holders_per_stage and len(taker.members) == QUORUM_SIZE:
         offered += (server for server in donor.effective if donor.hosts[server.host] > 1)
     return [server for server in offered if server.member.stage == donor.index]
+
+
+def _list_fast_members(donor: StagePlan) -> list[Server]:
+    """A slow server can count as fast in a stage with little work, so it is compared with that stage too.
+
+    Its time in another stage remains a guess. Each server is offered only once, so that the moves end.
+    """
+    slowdowns = {server: server.lasting_slowdown for server in donor.effective if server.lasting_slowdown}
+    limit = MAX_FAST_SLOWDOWN * min([1.0, *slowdowns.values()])
+    return [server for server in slowdowns if slowdowns[server] <= limit and not server.has_changed_stage]
 
 
 def _list_idle_learners(roster: Roster, donor: StagePlan, taker: StagePlan) -> list[Server]:

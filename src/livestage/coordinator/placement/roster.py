@@ -55,7 +55,9 @@ class Server:
     usual_busy_s: float = 0.0
     """A holder's time for one shard and the update, or 0 before it is known."""
     lasting_slowdown: float | None = None
-    """Its time over the last minutes, relative to its stage's fastest holder. Only with shards."""
+    """Its time over the last minutes, relative to the slowest stage's fastest holder. Only with shards."""
+    has_changed_stage: bool = False
+    """This leader has measured it in several stages."""
     has_shard: bool = False
     """The holder has a shard in a step that views list."""
     is_departing: bool = False
