@@ -120,3 +120,5 @@ and the search for holders that delay every commit, remain too: they cover fault
   stage slow, and each of them became fast again in the next stage. Twelve servers made 108 copies in 20 minutes, for no gain. With one base
   for all stages they make none. A stage with over twice the others' work still sets that base itself, hence the limit of one move.
   The cost is that a stage with little work keeps its slow holders until they need twice the base.
+- A full stage kept only one learner, but added one for each fast member that it lacked. With two fast spares, the second was added and
+  cancelled 40 times a second until the first had its copy. The stage now keeps as many as it lacks.

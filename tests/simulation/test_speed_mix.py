@@ -104,3 +104,14 @@ def test_moves_end_although_no_server_is_fast_enough_for_a_stage(monkeypatch: py
             simulation.scheduler.run_for(duration_s)
             copy_counts.append(coverage["learner_added"])
         assert copy_counts[0] < copy_counts[1] == copy_counts[2]
+
+
+def test_stage_keeps_every_fast_learner_that_it_lacks(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(speeds, "_MIN_LASTING_SAMPLE_COUNT", 1)
+    shape = replace(SETTINGS.shape, chunk_count=24)  # The two copies overlap.
+    settings = replace(SETTINGS, shape=shape, server_count=14, link_bytes_per_s=(1e5,))
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        slow_down_holders(simulation, 4)
+        assert simulation.scheduler.run_until(lambda: count_fast_holders(simulation) == [4, 6], 80)
+        assert not simulation.scheduler.coverage["learner_cancelled"]

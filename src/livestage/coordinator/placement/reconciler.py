@@ -62,7 +62,8 @@ def list_surplus(roster: Roster) -> Iterator[Server]:
         if len(plan.effective) >= plan.target:
             learners = [server for server in plan.stage.learners if server.is_live]
             useful = (s for s in learners if plan.improves_spread(s) or (s.is_fast and plan.has_slow_surplus))
-            kept = [server for server in useful if server.is_staying and server.is_reliable][:1]
+            kept_count = max(1, plan.fast_target - plan.fast_count)  # Or `lacks_speed` would add them again.
+            kept = [server for server in useful if server.is_staying and server.is_reliable][:kept_count]
             yield from (server for server in learners if server not in kept)
             yield from (s for s in plan.sources if s.has_disk_error and s.member.drain is None)
         if len(plan.members) > plan.target:
