@@ -168,3 +168,10 @@ def test_credentials_in_a_url_are_refused_and_not_shown(url):
 def test_header_is_not_guessed(tmp_path, suffix, columns, names):
     write_frame(pd.DataFrame(columns), path := tmp_path / f"a{suffix}")
     assert read_table(path) == dict(zip(names, columns.values(), strict=True))
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".jsonl"])
+@pytest.mark.parametrize("text", ["Text", "text", ",", '"', "3 records", "(2 rows)"])
+def test_record_that_resembles_a_header_or_a_row_count_is_a_row(tmp_path, suffix, text):
+    write_frame(pd.DataFrame({"text": ["a", text, None, "", "b", text]}), path := tmp_path / f"a{suffix}")
+    assert read_table(path) == {"text": ["a", text, "b", text]}

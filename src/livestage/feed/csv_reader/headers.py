@@ -33,11 +33,18 @@ _ROW_COUNT = (
 )
 
 
-def mark_fillers(records: Records, delimiter: str, skip_lines: Sequence[str]) -> Mask:
-    """Mark empty records, InfluxDB's annotations, row counts such as `(96 rows)`, and `skip_lines`."""
+def mark_fillers(
+    records: Records, delimiter: str, skip_lines: Sequence[str], has_records: bool = False
+) -> Mask:
+    """Mark empty records, InfluxDB's annotations, row counts such as `(96 rows)`, and `skip_lines`.
+
+    With `has_records`, the text is from `records.encoding`, which writes no annotation and no row count.
+    """
     delimiter = rf"\x{ord(delimiter):02x}"
     padding = rf'[\s"{delimiter}]*'
     pattern = rf'(?i)^{padding}$|^#(group|datatype|default){delimiter}|^\s*"?({_ROW_COUNT}){padding}$'
+    if has_records:
+        pattern = r'^\s*("\s*")?(,\s*("\s*")?)*\s*$'
     try:
         return match_cells(records.texts, "|".join(f"(?:{item})" for item in (pattern, *skip_lines)))
     except pa.ArrowInvalid as error:

@@ -95,7 +95,9 @@ class CsvReader:
                 replace(records, line_numbers=numbers),
                 self._record_count + len(records),
             )
-        records = records[~headers.mark_fillers(records, delimiter, self._schema.skip_lines)]
+        records = records[
+            ~headers.mark_fillers(records, delimiter, self._schema.skip_lines, self._has_records)
+        ]
         yield from (table for table in self._split_at_headers(records) if len(table.records))
         if is_end and rest:
             location = f"{self._source_name}, line {self.line_count + 1}"
@@ -174,6 +176,9 @@ class CsvReader:
         titles, start = self.header or (), 0
         layout = self._find_layout(titles)
         assert layout is not None
+        if self._has_records:  # `records.encoding` writes one header, so a record that equals it is a row.
+            yield Table(layout, titles, records)
+            return
         may_be_header = ~match_cells(records.texts, rf'(^|\x{ord(self._delimiter):02x})[\s"]*\d')
         index = next((index for index, title in enumerate(titles) if title), 0)
         may_be_header |= to_numpy(pc.equal(pc.utf8_lower(records.get_column(index)), titles[index].lower()))
