@@ -1,5 +1,6 @@
 """A real Prometheus, whose samples `promtool` has imported."""
 
+import contextlib
 import subprocess
 import time
 from datetime import UTC, datetime
@@ -39,17 +40,22 @@ def format_samples():
     return "\n".join([*lines, "# EOF\n"])
 
 
+def import_samples(directory, text):
+    """A running server reads them after its next start."""
+    (directory / "samples.txt").write_text(text)
+    command = ["promtool", "tsdb", "create-blocks-from", "openmetrics", "samples.txt", "data"]
+    subprocess.run(command, cwd=directory, check=True, capture_output=True)
+
+
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
     directory, (port,) = tmp_path_factory.mktemp("prometheus"), find_free_ports(1)
-    (directory / "samples.txt").write_text(format_samples())
+    import_samples(directory, format_samples())
     (directory / "prometheus.yml").touch()
-    command = ["promtool", "tsdb", "create-blocks-from", "openmetrics", "samples.txt", "data"]
-    subprocess.run(command, cwd=directory, check=True, capture_output=True)
     options = ["--config.file=prometheus.yml", "--storage.tsdb.path=data"]
     command = ["prometheus", *options, f"--web.listen-address=127.0.0.1:{port}"]
     server = Server(command, f"http://127.0.0.1:{port}/-/ready", directory)
-    server.url = f"prometheus+http://127.0.0.1:{port}"
+    server.url, server.directory = f"prometheus+http://127.0.0.1:{port}", directory
     try:
         server.start_process()
         yield server
@@ -113,6 +119,22 @@ def test_lost_samples_stop_the_feed(server, tmp_path):
         feed_url(url, cluster, tmp_path)
     feed_url(url, cluster, tmp_path, continued_files=["samples"])
     assert cluster.list_values() == [*range(24), 24, 27, 30, 33]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no query covers the times before the position")
+def test_sample_that_is_stored_later_than_delay_is_fed_or_reported(server, tmp_path):
+    def store_samples(cell, indices):
+        lines = [f'late{{cell="{cell}"}} {index} {START_TIME + INTERVAL_S * index}\n' for index in indices]
+        server.kill_process()
+        import_samples(server.directory, "".join(lines) + "# EOF\n")
+        server.start_process()
+
+    store_samples(0, [0, 1, 3, 4, 5, 6])
+    feed_url(create_url(server, "late", 5), cluster := FakeCluster(), tmp_path, rows_per_batch=1)
+    store_samples(1, [2])
+    with contextlib.suppress(SourceChangedError):
+        notices = feed_url(create_url(server, "late"), cluster, tmp_path, rows_per_batch=1)
+        assert sorted(cluster.list_values()) == list(range(7)) or any("delay" in item for item in notices)
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 """Parquet and JSON lines give the batches of the same rows in CSV, and have the identity of files."""
 
+import contextlib
 import gzip
 import json
 
@@ -12,7 +13,8 @@ from livestage.feed.locations import parse_location
 from livestage.feed.notices import Notices
 from livestage.feed.records import encoding
 from livestage.feed.schema import Role, Schema
-from livestage.feed.source import iterate_all_rows
+from livestage.feed.source import SourceChangedError, iterate_all_rows
+from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import JOB, FakeCluster, append_text, feed_source
 from tests.feed.servers import feed_through_crashes
@@ -175,3 +177,48 @@ def test_header_is_not_guessed(tmp_path, suffix, columns, names):
 def test_record_that_resembles_a_header_or_a_row_count_is_a_row(tmp_path, suffix, text):
     write_frame(pd.DataFrame({"text": ["a", text, None, "", "b", text]}), path := tmp_path / f"a{suffix}")
     assert read_table(path) == {"text": ["a", text, "b", text]}
+
+
+CHANGED_DIGEST = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a new field changes the digest of the earlier rows"
+)
+
+
+@pytest.mark.parametrize("has_new_field", [False, pytest.param(True, marks=CHANGED_DIGEST)])
+def test_renamed_json_lines_file_is_not_fed_again_without_a_state_file(trial, has_new_field):
+    (path := trial.spool / "a.jsonl").write_text(format_lines(0, 8))
+    feed_source(trial.spool, cluster := FakeCluster())
+    append_text(path, json.dumps({"time": 8, "value": 1008} | ({"load": 1} if has_new_field else {})) + "\n")
+    path.rename(trial.spool / "done.jsonl")
+    with contextlib.suppress(SourceChangedError):
+        feed_source(trial.spool, cluster)
+    assert cluster.list_values() == list(range(1000, 1008))
+
+
+@pytest.mark.xfail(
+    raises=SourceChangedError, strict=True, reason="a new field changes the digest of the earlier rows"
+)
+def test_json_lines_file_continues_after_a_line_with_a_new_null_field(trial):
+    (path := trial.spool / "a.jsonl").write_text(format_lines(0, 7))
+    trial.run_feed()
+    append_text(path, '{"time": 7, "value": 1007, "load": null}\n')
+    trial.run_feed()
+    assert trial.list_indices() == list(range(8))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the id has the file's name, not the key")
+def test_parts_of_a_parquet_partition_are_one_series(tmp_path):
+    times = pd.date_range("2024-01-01", periods=96, freq="h").repeat(2)
+    frame = pd.DataFrame({"time": times, "site": ["x", "y"] * 96, "load": np.arange(192) % 7 + 0.5})
+    for _, day_frame in frame.groupby(times.day):
+        day_frame.to_parquet(tmp_path, partition_cols=["site"], index=False)
+    assert [len(series.values) for series in load_series(tmp_path)] == [96, 96]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each number is converted to float64")
+def test_parquet_integer_above_2_to_the_53_is_exact_or_refused(tmp_path):
+    values = [2**53 + offset for offset in (1, 3, 5, 7)]
+    write_frame(pd.DataFrame({"value": values}), path := tmp_path / "a.parquet")
+    with contextlib.suppress(InvalidInputError):
+        feed_source(path, cluster := FakeCluster())
+        assert cluster.list_values() == values
