@@ -83,6 +83,15 @@ def _repeat_scale(_: History, evidence: Evidence) -> None:
     evidence.log[-1].controls += _list_scaled_steps(evidence)[-1].controls
 
 
+def _log_scale_early(history: History, evidence: Evidence) -> None:
+    """A further scale replaces it in the same record, but that step was not halted."""
+    entry = evidence.log[-1]
+    history.faulty_batches = [batch for batch in history.faulty_batches if batch.step != entry.step]
+    for scale, step in ((9.0, entry.step + 1), (8.0, entry.step)):
+        entry.controls.append(("scale_learning_rate", scale))
+        _append_call(history, "scale", step, scale=scale)
+
+
 def _change_repeated_reply(history: History, _: Evidence) -> None:
     repeat = copy.copy(history.list_successes("scale")[0])
     repeat.result, repeat.error = None, "ConflictError"
@@ -222,6 +231,7 @@ MUTATIONS: list[tuple[str, str, Mutation]] = [
     ("commands", "an ignored skip", lambda h, e: _append_call(h, "skip", 0, step=0)),
     ("command replies", "an ignored scale", lambda h, e: _append_call(h, "scale", 1, scale=9.0)),
     ("command replies", "a scale applied twice", _repeat_scale),
+    ("command replies", "an early scale without a halt", _log_scale_early),
     ("command replies", "two answers to one command", _change_repeated_reply),
     ("command replies", "an applied scale that was refused", _refuse_applied_scales),
     ("command replies", "a pause without a request", lambda h, e: e.log[-1].controls.append(("pause", None))),

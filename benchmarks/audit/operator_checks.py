@@ -59,9 +59,11 @@ def check_command_replies(history: History, evidence: Evidence) -> Violations:
     logged = [
         (k, entry.step, value) for entry in evidence.log[first_step - 1 :] for k, value in entry.controls
     ]
+    faulty_steps = {batch.step for batch in history.faulty_batches}
     replaced_steps = {
         value: entry.step
         for entry in evidence.log
+        if entry.step in faulty_steps
         for value in [value for kind, value in entry.controls if kind == CONTROL_KINDS["scale"]][:-1]
     }  # A command during a halt moves an older, pending scale to its own step.
     unanswered = []

@@ -189,3 +189,12 @@ def test_lost_messages_and_crashes_change_no_result(monkeypatch, seed):
     for name in (name for names in fleet.names for name in fleet.random.sample(names, holder_count - 1)):
         fleet.loop.call_later(fleet.random.uniform(0, 12), fleet.crashed.add, name)
     fleet.run_batches(100)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one holder of each stage computes a batch")
+def test_miscomputing_holder_changes_no_result(monkeypatch):
+    fleet = Fleet(monkeypatch)
+    holder = fleet.holders["1-0"]
+    compute_output = holder.forward
+    holder.forward = lambda index, activation: compute_output(index, activation) + b" corrupt"
+    fleet.run_batches(30)

@@ -147,6 +147,51 @@ def test_update_ends_a_halt_of_the_schedule_rule():
     assert len({item.built.state.optimizer.groups[0]["lr"] for item in pipeline.executors}) == 1
 
 
+class TemperatureLayer(nn.Linear):
+    def __init__(self):
+        super().__init__(WIDTH, WIDTH)
+        self.temperature = 2.0
+
+    def forward(self, values):
+        return super().forward(values) / self.temperature
+
+
+def lower_temperature(optimizer):
+    for layer in optimizer.list_layers():
+        layer.temperature = 0.5
+
+
+class LateAssignment(LateCode):
+    def build_stage(self, stage, stage_count):
+        return split_sequential([TemperatureLayer] * 4, stage, stage_count)
+
+    def create_optimizer(self, module):
+        optimizer = super().create_optimizer(module)
+        optimizer.list_layers = lambda: [item for item in module.modules() if type(item) is TemperatureLayer]
+        return optimizer
+
+
+COMMITTED_ASSIGNMENT = pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="the hook's step commits with `temperature` discarded"
+)
+
+
+@pytest.mark.parametrize("shard_count", [1, pytest.param(2, marks=COMMITTED_ASSIGNMENT)])
+def test_update_ends_the_halt_after_a_hook_assigned_an_attribute(shard_count):
+    job = replace(create_job(LateAssignment, action="lower_temperature"), data_parallel_size=shard_count)
+    pipeline = start_pipeline(job)
+    with pytest.raises(InvalidInputError, match=r"rule 'state': .*temperature"):
+        for batch in BATCHES:
+            pipeline.run_step(batch)
+    for executor in pipeline.executors:
+        executor.abort_step()
+    committed_step = pipeline.step
+    update_pipeline(pipeline, action="halve_in_turn")
+    for batch in BATCHES[committed_step:]:
+        pipeline.run_step(batch)
+    assert committed_step == 4
+
+
 def add_noise(optimizer):
     for parameter in list_parameters(optimizer):
         optimizer.state[parameter]["noise"] = torch.randn_like(parameter)

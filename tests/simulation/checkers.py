@@ -1,15 +1,15 @@
 """Safety checkers. They see the metadata store, the network and the disks, and no node's memory."""
 
 import itertools
-from collections import defaultdict
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Container, Sequence
 
 from msgspec.structs import replace
 
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import LivestageError
-from livestage.protocol.messages import Vote
+from livestage.protocol.messages import Heartbeat, Vote
 from livestage.protocol.origins import Origin
 from livestage.protocol.quorum import get_host
 from livestage.protocol.records import (
@@ -226,13 +226,24 @@ class CopyChecker:
         return is_replaced or disk.has_corrupt_file()
 
 
-def get_logged_control(reply: object, logged: Sequence[ControlRecord]) -> object:
-    """A scale may precede its reply's step only in a record in which the next scale replaces it."""
-    if not isinstance(reply, ControlRecord) or reply in logged:
-        return reply
-    scales = (item for item in logged if item.kind is reply.kind is ControlKind.SCALE_LEARNING_RATE)
-    replaced = (older for older, newer in itertools.pairwise(scales) if older.step == newer.step < reply.step)
-    return next((item for item in replaced if item.value == reply.value), reply)
+def resolve_replies(
+    replies: Sequence[object], logged: Sequence[ControlRecord], failed_steps: Container[int]
+) -> list[object]:
+    """Return the control that the log must have for each reply.
+
+    A scale may precede its reply's step only in one of `failed_steps`, in which the next scale replaces it.
+    Each such entry of `logged` accounts for one reply.
+    """
+    pairs = itertools.pairwise(item for item in logged if item.kind is ControlKind.SCALE_LEARNING_RATE)
+    replaced = [older for older, newer in pairs if older.step == newer.step and older.step in failed_steps]
+    resolved = list(replies)
+    for control in (Counter(replaced) - Counter(replies)).elements():
+        for index, reply in enumerate(resolved):
+            is_later = isinstance(reply, ControlRecord) and reply.step > control.step
+            if is_later and reply not in logged and replace(reply, step=control.step) == control:
+                resolved[index] = control
+                break
+    return resolved
 
 
 class ControlChecker:
@@ -244,8 +255,15 @@ class ControlChecker:
         self._is_paused = False
         self._last_rollback_step = 0
         cluster.history.commit_listeners.append(self.check_commit)
+        cluster.network.observers[Heartbeat] = self._record_report
         self._expected: list[ControlRecord] = []
         self._logged: list[ControlRecord] = []
+        self.failed_steps: set[int] = set()
+        """The steps for which a worker has reported a failure of model code. Only they can be halted."""
+
+    def _record_report(self, sender: object, peer: str, report: Heartbeat) -> None:
+        if report.failure is not None:
+            self.failed_steps.add(report.failure.step)
 
     def record_acknowledgement(self, control: ControlRecord) -> None:
         self._expected.append(control)
@@ -276,10 +294,8 @@ class ControlChecker:
         self._check_expected(record)
 
     def _check_expected(self, record: CommitRecord) -> None:
-        for control in self._expected:
+        for control in resolve_replies(self._expected, self._logged, self.failed_steps):
             # A repeated pause or resume is acknowledged, and not stored.
             is_stored = control.kind in (ControlKind.SCALE_LEARNING_RATE, ControlKind.SKIP_STEP)
-            is_due = is_stored and control.step == record.step
-            if is_due and get_logged_control(control, self._logged) not in self._logged:
+            if is_stored and control.step == record.step and control not in record.controls:
                 raise Violation("control", f"step {record.step} lacks the acknowledged {control}")
-        self._expected = [control for control in self._expected if control.step != record.step]

@@ -10,7 +10,7 @@ from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.members import DrainKind
 from livestage.protocol.commands import Command, CommandKind, CommandOrder
 from livestage.protocol.records import CommitRecord, ControlKind, ControlRecord
-from tests.simulation.checkers import get_logged_control
+from tests.simulation.checkers import resolve_replies
 from tests.simulation.clients import ApiClient
 from tests.simulation.cluster import Cluster
 from tests.simulation.scheduler import Violation
@@ -34,8 +34,9 @@ class Call:
 class CommandChecker:
     """Each command takes effect once, at the step of its reply, and never after one that was given later."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, failed_steps: set[int]) -> None:
         self.calls: list[Call] = []
+        self._failed_steps = failed_steps
         self._history = cluster.history
         self._logged: list[ControlRecord] = []
         self._drain_calls: dict[str, list[Call]] = {}
@@ -55,7 +56,8 @@ class CommandChecker:
         for kind, value in {(control.kind.value, control.value) for control in self._logged}:
             calls = [c for c in self.calls if (c.command.kind.value, c.command.value) == (kind, value)]
             logged = Counter(c for c in self._logged if (c.kind.value, c.value) == (kind, value))
-            unexplained = logged - Counter(get_logged_control(call.result, self._logged) for call in calls)
+            replies = resolve_replies([call.result for call in calls], self._logged, self._failed_steps)
+            unexplained = logged - Counter(replies)
             if calls and unexplained.total() > sum(call.reply_time == math.inf for call in calls):
                 raise Violation("command_once", f"the log has {list(unexplained)}, which no reply names")
 

@@ -38,7 +38,7 @@ class Simulation:
         self.log = LogChecker(cluster, self.batches)
         self.copies = CopyChecker(cluster)
         self.controls = ControlChecker(cluster)
-        self.commands = CommandChecker(cluster)
+        self.commands = CommandChecker(cluster, self.controls.failed_steps)
         self.operator = Operator(cluster, "commands", self.commands)
         self.producers = [
             Producer(cluster, f"p{index}", self.batches.record_submission, self.batches.check_acknowledgement)

@@ -8,6 +8,7 @@ import pytest
 
 from livestage.coordinator.errors import ConflictError, UnavailableError
 from livestage.coordinator.leader import commands
+from livestage.coordinator.leader.controls import Controls
 from livestage.coordinator.machine import Coordinator
 from livestage.protocol.commands import (
     MAX_HISTORY_SIZE,
@@ -19,8 +20,9 @@ from livestage.protocol.commands import (
 )
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import StreamPayload
-from livestage.protocol.records import ControlKind
+from livestage.protocol.records import ControlKind, ControlRecord
 from livestage.protocol.status import HaltReason
+from tests.simulation.checkers import resolve_replies
 from tests.simulation.commands import Operator
 from tests.simulation.executor import RAISING_BATCH
 from tests.simulation.mutation import Substitution, mutate
@@ -224,6 +226,28 @@ def test_scale_during_a_halt_replaces_an_older_one_of_a_later_step(update_delay:
         wait_for_setup(simulation, lambda: history.head > replies[0].step, "the older command's step")
         assert [control.value for control in history.commits[step].controls] == [10, 0.5, None]
         assert history.commits[history.head].spec.learning_rate_scale == 0.5
+
+
+def test_checkers_detect_a_scale_that_precedes_its_step_without_a_halt(simulation: Simulation) -> None:
+    stop_feed(simulation)
+    late_reply = Substitution(
+        Controls._add_scale, "SCALE_LEARNING_RATE, scale)\n", "SCALE_LEARNING_RATE, scale) + 1\n"
+    )
+    with mutate(late_reply):
+        scale_learning_rate(simulation.operator, 10)
+        simulation.scheduler.run_for(1)
+    scale_learning_rate(simulation.operator, 2)
+    simulation.scheduler.run_for(1)
+    resume_feed(simulation)
+    with pytest.raises(Violation, match="command_once"):
+        simulation.scheduler.run_for(10)
+
+
+def test_replaced_scale_accounts_for_one_reply() -> None:
+    moved, pending, lost = (ControlRecord(ControlKind.SCALE_LEARNING_RATE, step, 10) for step in (5, 7, 90))
+    logged = [moved, ControlRecord(ControlKind.SCALE_LEARNING_RATE, 5, 2)]
+    assert resolve_replies([pending, lost], logged, {5}) == [moved, lost]
+    assert resolve_replies([moved, lost], logged, {5}) == [moved, lost]
 
 
 @pytest.mark.parametrize("seed", range(6))
