@@ -1,12 +1,14 @@
 """A real Prometheus, whose samples `promtool` has imported."""
 
 import contextlib
+import json
 import subprocess
 import time
 from datetime import UTC, datetime
 
 import numpy as np
 import pytest
+import urllib3
 
 from livestage.feed.locations import parse_location
 from livestage.feed.records import prometheus
@@ -161,6 +163,15 @@ def test_credentials_reach_no_cursor_state_or_message(server, tmp_path, monkeypa
         feed_url(create_url(server, "row"), cluster, tmp_path)
     outputs = [cluster.batches, notices, caught.value, (tmp_path / "test.sqlite").read_bytes()]
     assert "hunter2" not in repr(outputs)
+
+
+@pytest.mark.parametrize(("status", "field"), [(400, "error"), (200, "warnings")])
+def test_credential_in_a_response_body_is_redacted(server, monkeypatch, status, field):
+    monkeypatch.setenv(prometheus.AUTHORIZATION_VARIABLE, "Bearer hunter2")
+    response = urllib3.HTTPResponse(json.dumps({field: "invalid token hunter2"}).encode(), status=status)
+    monkeypatch.setattr(urllib3.PoolManager, "request", lambda *_, **__: response)
+    with pytest.raises(InvalidInputError, match=r"invalid token \*\*\*$"):
+        feed_url(create_url(server, "row"), FakeCluster())
 
 
 def test_schema_command_reads_a_query(server):

@@ -143,14 +143,21 @@ class PrometheusReader:
         try:
             body = msgspec.json.decode(response.data, type=dict[str, Any])
             if response.status in (400, 422):
-                raise InvalidInputError(f"{self.name} refuses {fields['query']!r}: {body['error']}")
+                cause = self._redact_credential(body["error"])
+                raise InvalidInputError(f"{self.name} refuses {fields['query']!r}: {cause}")
             if body.get("warnings"):
-                raise SourceUnavailableError(f"{self.name} may have omitted samples: {body['warnings']}")
+                cause = self._redact_credential(body["warnings"])
+                raise SourceUnavailableError(f"{self.name} may have omitted samples: {cause}")
             return msgspec.convert(body["data"]["result"], result_type)
         except (msgspec.DecodeError, KeyError, TypeError):
             hint = f"; see {AUTHORIZATION_VARIABLE}" * (response.status in (401, 403))
             message = f"{self.name} has answered with HTTP status {response.status}, and no result{hint}"
             raise SourceUnavailableError(message) from None
+
+    def _redact_credential(self, value: object) -> str:
+        """A proxy's JSON body can have the same fields as that of Prometheus."""
+        credential = self._headers.get("Authorization", "").rpartition(" ")[2]
+        return str(value).replace(credential, "***") if credential else str(value)
 
 
 def _format_time(time_ms: int) -> str:
