@@ -174,6 +174,7 @@ def main(
     period: Annotated[float, typer.Option(help="Seconds between batches.")] = ReferenceFleet.period_s,
     link_mbps: float = 1000.0,
     reclaim: Annotated[int, typer.Option(help="Servers of the fault `reclaim`. 0 is a sixth.")] = 0,
+    page_fault_ms: Annotated[float, typer.Option(help="For each token in new memory. Measured: 0.3.")] = 0.0,
     steps: Annotated[int, typer.Option(min=2)] = 16,
     seeds: Annotated[int, typer.Option(min=1)] = 3,
     processes: int = 4,
@@ -181,7 +182,9 @@ def main(
     """The CSV file has the columns server, forward_ms, backward_ms and piece_ms."""
     for name in set(fault or ()).difference(FAULTS):
         raise typer.BadParameter(f"--fault is {name!r}, expected one of {', '.join(FAULTS)}")
-    fleet = ReferenceFleet(stages, holders, tokens, microbatches, period, link_mbps)
+    fleet = ReferenceFleet(
+        stages, holders, tokens, microbatches, period, link_mbps, page_fault_s=page_fault_ms / 1e3
+    )
     settings = {"data_parallel_size": shards, **tomllib.loads("\n".join(job or ()))}
     cases = [
         Case(fleet, *names, steps, reclaim, settings)

@@ -2,8 +2,10 @@
 
 import contextlib
 import math
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 import pytest
@@ -26,9 +28,20 @@ _TOKEN_S = 0.000197
 
 
 class _TimedExecutor(SimulatedExecutor):
+    def __init__(self, *arguments: Any, page_fault_s: float) -> None:
+        super().__init__(*arguments)
+        self._page_fault_s = page_fault_s
+        self._open_token_counts: Counter[tuple[int, int | None]] = Counter()
+        """By step and shard, the tokens whose activations are in memory."""
+        self._peak_token_count = 0.0
+
     def forward(self, index: int, activation: Buffer) -> Buffer:
         output = super().forward(index, activation)
-        self._add_time(_FORWARD_S + _TOKEN_S * self._count_microbatch_tokens())
+        self._open_token_counts[self._spec.step, self._shard] += round(self._count_microbatch_tokens())
+        new_count = max(0.0, self._open_token_counts.total() - self._peak_token_count)
+        self._peak_token_count += new_count
+        fault_s = self._page_fault_s * new_count
+        self._add_time(_FORWARD_S + _TOKEN_S * self._count_microbatch_tokens() + fault_s)
         return output
 
     def backward(self, index: int, gradient: Buffer) -> Buffer:
@@ -39,6 +52,8 @@ class _TimedExecutor(SimulatedExecutor):
     def compute_piece(self, slice_index: int) -> Buffer:
         piece = super().compute_piece(slice_index)
         token_count = len(self._step.shards[self._shard].backward_digests) * self._count_microbatch_tokens()
+        if slice_index == self._spec.slice_count - 1:
+            del self._open_token_counts[self._spec.step, self._shard]
         self._add_time((_PIECES_S + _TOKEN_S * token_count) / self._spec.slice_count)
         return piece
 
@@ -53,6 +68,8 @@ class _TimedExecutor(SimulatedExecutor):
         return reduction
 
     def apply(self, total: Reduction) -> bytes:
+        for key in [key for key in self._open_token_counts if key[0] <= self._spec.step]:
+            del self._open_token_counts[key]  # A shard that no commit waited for can be unfinished.
         digest = super().apply(total)
         self._add_time(_UPDATE_S)
         return digest
@@ -71,6 +88,8 @@ class ReferenceFleet:
     """The default keeps a backlog."""
     link_mbps: float = 1000.0
     round_trip_s: float = 0.01
+    page_fault_s: float = 0.0
+    """What a token adds to its forward pass if the executor has never kept as many activations."""
 
 
 @contextlib.contextmanager
@@ -94,7 +113,7 @@ def create_reference_simulation(seed: int, fleet: ReferenceFleet, **changes: Any
         retained_record_bytes=shape.state_bytes,
     )
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(cluster, "SimulatedExecutor", _TimedExecutor)
+        patch.setattr(cluster, "SimulatedExecutor", partial(_TimedExecutor, page_fault_s=fleet.page_fault_s))
         patch.setattr(schedule, "_SLICE_BYTES", math.ceil(schedule._SLICE_BYTES / scale * 16))
         patch.setattr(executor, "GRADIENT_PART_BYTES", round(_GRADIENT_BYTES / 32 / scale))
         with create_simulation(seed, replace(settings, **changes)) as simulation:
