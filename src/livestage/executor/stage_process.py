@@ -20,6 +20,7 @@ from livestage.compute.executor_factory import create_stage_executor
 from livestage.compute.inference import InferenceExecutor
 from livestage.compute.state.images import ImagePool, export_memory, find_shared_memory
 from livestage.compute.state.update_trial import try_update
+from livestage.executor.activation_reserve import ActivationReserve
 from livestage.executor.channel import Channel, ChannelClosedError, Envelope
 from livestage.executor.cores import yield_to_training
 from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_drain_signals
@@ -75,6 +76,7 @@ class _StageServer:
         self._decoder = msgspec.msgpack.Decoder(Request)
         self._pool = ImagePool(is_shared=True)
         self._images: dict[int, StateImage] = {}
+        self._activation_reserve = ActivationReserve(1 + manifest.config.update_delay)
 
     @functools.cached_property
     def _executor(self) -> TorchStageExecutor:
@@ -107,7 +109,8 @@ class _StageServer:
             self._executor.select_shard(request.step, request.shard)
         match request.method:
             case "forward":
-                return Reply(), self._executor.forward(request.index, envelope.payload), []
+                with self._activation_reserve.measure_forward_pass():
+                    return Reply(), self._executor.forward(request.index, envelope.payload), []
             case "backward":
                 return Reply(), self._executor.backward(request.index, envelope.payload), []
             case "finish_backward":
@@ -133,6 +136,7 @@ class _StageServer:
                     else request.spec
                 )
                 self._executor.begin_step(spec, envelope.payload)
+                self._activation_reserve.record_step(spec)
             case "begin_shard":
                 self._executor.begin_shard(request.index, envelope.payload)
             case "load" if request.image is not None:

@@ -1,0 +1,54 @@
+"""Measures the heap of the C library, and faults in its free part ahead of use."""
+
+import contextlib
+import ctypes
+import mmap
+import threading
+
+from livestage.storage.memory import call_libc
+
+_BLOCK_SIZE = 2 << 20
+"""A call for one block holds a lock for which the other threads' `mmap` and `brk` wait."""
+_M_TRIM_THRESHOLD = -1
+_MADV_POPULATE_WRITE = 23
+
+
+class _HeapStatistics(ctypes.Structure):
+    """`struct mallinfo2`."""
+
+    _fields_ = (
+        ("_first", ctypes.c_size_t * 7),
+        ("used_bytes", ctypes.c_size_t),
+        ("_last", ctypes.c_size_t * 2),
+    )
+
+
+_LIBC = ctypes.CDLL(None)
+_LIBC.malloc.restype = ctypes.c_void_p
+_HAS_STATISTICS = hasattr(_LIBC, "mallinfo2")
+"""glibc 2.33 or later."""
+if _HAS_STATISTICS:
+    _LIBC.mallinfo2.restype = _HeapStatistics
+
+
+def read_used_heap_bytes() -> int:
+    """Without the large blocks that have their own mapping, and 0 if the C library does not tell."""
+    return int(_LIBC.mallinfo2().used_bytes) if _HAS_STATISTICS else 0
+
+
+def reserve_heap(size: int) -> None:
+    """Grow this thread's heap until `size` bytes are free, fault them in later, and never shrink it."""
+    _LIBC.mallopt(_M_TRIM_THRESHOLD, -1)
+    addresses = [
+        *filter(None, (_LIBC.malloc(ctypes.c_size_t(_BLOCK_SIZE)) for _ in range(size // _BLOCK_SIZE)))
+    ]
+    for address in addresses:
+        _LIBC.free(ctypes.c_void_p(address))
+    threading.Thread(target=_populate_blocks, args=(addresses,), name="prefault", daemon=True).start()
+
+
+def _populate_blocks(addresses: list[int]) -> None:
+    """This changes no byte, so the blocks may be in use again."""
+    with contextlib.suppress(OSError):  # Linux is older than 5.14.
+        for address in addresses:
+            call_libc("madvise", address - address % mmap.PAGESIZE, _BLOCK_SIZE, _MADV_POPULATE_WRITE)
