@@ -15,6 +15,8 @@ from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.timeouts import TIMEOUTS
 
 ABSENT_SPARE_TIMEOUT_S = 7 * 86400.0
+MAX_UNMEASURED_STEP_COUNT = 6
+"""After its promotion. A holder gets no speed from steps with an empty shard."""
 
 
 def retire_leavers(roster: Roster, is_step_running: bool = False) -> None:
@@ -133,10 +135,13 @@ def _is_needed_for_shards(leaver: Server, roster: Roster) -> bool:
     """Return whether another holder would compute two shards, until a replacement that is on its way."""
     stage = roster.get_stage(leaver)
     staying = stage.get_staying_holders()
+    is_leading = leaver.has_shard and not leaver.is_departing  # An idle job measures no holder.
+    proven = [holder for holder in staying if not is_leading or _has_computed_shard(holder)]
     # A replacement that has reached the head once counts also while its vote for the next is on its way.
-    ready_count = sum(holder.version >= roster.head - leaver.is_departing for holder in staying)
+    ready_count = sum(holder.version >= roster.head - leaver.is_departing for holder in proven)
     has_replacement = (
         len(staying) >= roster.leading_count
+        or len(proven) < len(staying)
         or leaver.member.stage in roster.growing_stages
         or any(learner.is_staying for learner in stage.learners)
     )
@@ -145,6 +150,12 @@ def _is_needed_for_shards(leaver: Server, roster: Roster) -> bool:
     ]
     leavers.sort(key=lambda s: (s.is_departing, -roster.get_time_left(s), s.member.replica_index))
     return has_replacement and ready_count + leavers.index(leaver) < roster.leading_count
+
+
+def _has_computed_shard(holder: Server) -> bool:
+    """Its first shards are slow, so no commit should wait for them. See journal/full-size-stalls.md."""
+    step_count = holder.version - holder.member.promotion_version
+    return holder.usual_busy_s > 0 or step_count > MAX_UNMEASURED_STEP_COUNT
 
 
 def _is_needed_for_copy(leaver: Server, roster: Roster) -> bool:
