@@ -92,6 +92,8 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [One stage's step](stage-step.md)
 - [Step speed against PyTorch's pipeline](step-speed.md)
 - [A step's critical path](critical-path.md)
+- [Stalls at full size with `"auto"` and an update delay](full-size-stalls.md)
+- [Sources other than CSV files](feed-sources.md)
 - [Outliers in the operands of int8 products](int8-outliers.md)
 - [The speed of users' models in int8 steps](user-model-speed.md)
 - [Threads that lose their CPU](stolen-cores.md)
