@@ -99,8 +99,10 @@ def test_status_advises_the_removal_of_a_revoked_coordinator():
 @pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
 def test_etcd_refuses_the_old_keys_of_a_reissued_coordinator(tmp_path):
     with LocalCluster(directory := tmp_path / "fleet", create_job(), 2, store="etcd") as cluster:
+        commit_batches(cluster.client, 1)  # Only an etcd cluster that has formed can restart.
         name = cluster.coordinator_names[0]
-        shutil.copytree(key_directory := directory / "nodes" / name, tmp_path / "old")
+        key_directory = directory / "nodes" / name
+        shutil.copytree(key_directory, tmp_path / "old", ignore=shutil.ignore_patterns("data*"))
         arguments = ("--reissue", name, "--fleet", directory / "fleet.toml", "--output", directory)
         assert ETCD_REVOCATION_LIST_NAME in run_command("init", *arguments).stdout
         cluster.kill_nodes(cluster.coordinator_names)
