@@ -98,3 +98,37 @@ Two steps are in flight, so a phase's times include work on the other one.
 
 The last questions for 240 machines: how does the last release do on the same machines, does the example job with its five times larger batches keep up,
 do 16,384 tokens that are computed once, and what limits the job at 32,768?
+
+All four runs shared one set of Zen 5 machines, with int8 peaks of 0.65 to 2.3 (median 1.10) trillion multiplications a second and 15 to 87 (median 40) GB/s.
+The code was `6d4ce6ca`, which adds the [changes for new holders](full-size-stalls.md). [Performance](../docs/performance.md#the-reference-job) has each run's rate and stalls.
+
+| | 8,192 every 2 s | 16,384 every 2 s, computed once | 32,768, saturated |
+|---|---|---|---|
+| A step on 240 servers, s | 2.01, set by the feed | 2.05 | 4.34 in the traced steps, and 3.92 over all |
+| The limit, s: cores and memory; links; latency | 0.42; 0.40; 0.12 | 0.42; 0.40; 0.12 | 1.53; 0.61; 0.12 |
+| The step over the limit | | 4.9 | 2.8, and 2.6 over all |
+| Forward passes: half; 90%; last, s | 0.72; 0.94; 1.49 | 0.89; 1.21; 1.34 | 2.25; 3.01; 3.28 |
+| Backward passes | 1.60; 1.86; 2.53 | 2.02; 2.64; 3.21 | 5.03; 6.73; 7.33 |
+| Weight gradients | 1.98; 2.63; 3.66 | 2.42; 3.06; 3.72 | 6.58; 7.80; 8.70 |
+| Sums | 2.40; 2.99; 4.17 | 3.09; 3.50; 4.05 | 7.37; 8.17; 8.89 |
+| Update and vote | 3.12; 3.22; 4.37 | 3.69; 3.81; 4.21 | 8.59; 8.69; 9.07 |
+| Executors computing, until 90% have voted | 50% | 50% | 72% |
+| Waiting for activations; their gradients; the total norm; pieces and sums; the worker | 15%; 15%; 8%; 8%; 4% | 10%; 16%; 7%; 12%; 4% | 5%; 13%; 1%; 7%; 2% |
+| Sending; on disk | 20%; 1% | 18%; 3% | 21%; 3% |
+| Cores: executor; worker; network and others; stolen; idle | 38%; 6%; 11%; 2%; 44% | 40%; 5%; 9%; 2%; 44% | 56%; 5%; 12%; 3%; 24% |
+| The last ones | In two of four steps, one server with passes of 5.7 to 6.5 times the median, and a fifth of the work | Ordinary servers at the end of the dependency chain | In three of four steps, that same server, at 1.5 to 2.5 times the median |
+
+- **The stalls did not improve measurably.** The longest one of the reclaim and the return was 1.52 s, where it had been 1.71 s on other machines, in one run each.
+- **The first step after the warm-up always counts as the longest undisturbed stall** of a paced run with overlap. The warm-up ends with an empty pipeline, so
+  that step takes its whole latency, and not one period. Without it, the longest undisturbed stalls were 0.3 s at `9ac664c2`, and 0.95 s here.
+- In the second run, the observer missed the heartbeats of 165 machines in the same second, so the checker allowed 30 s there. No stall exceeded 2.2 s.
+- The first eight steps of the four-stage run with `"auto"` replay with equal digests on `108b264a`. No full-size log was replayed: that needs over 70 GB on one host.
+
+## What stands in the way of twice the limit
+
+1. **The executor's rate.** At 32,768 tokens, executors compute for 72% of 4.34 s, or 3.1 s, where the limit is 1.53 s. So with no waiting at all, the job would be at 2.0 times
+   the limit. The limit assumes the best of eleven runs of a loop without memory accesses, and the network and the worker take another 17% of the cores. See [the holder's roofline](holder-roofline.md).
+2. **Slow servers.** The other 28% is waiting. In most traced steps of the saturated runs, one server that is 1.5 to 3.6 times as slow sets the end, although its shard has shrunk.
+   A sixth shard cannot help, since ten holders give five, and a slow holder shrinks its shard in all stages. [Other layouts](shard-layouts.md) gain 3 to 9% in a model.
+3. **Latency, at smaller loads.** Two steps are in flight, so the period is at least half of the latency. At 16,384 tokens computed once, that is 4 s, although executors compute only half of
+   the time. At 8,192 tokens, the next step's forward passes delay the older step's pieces and sums by up to 0.8 s. With ten shards, the sums arrive late (11% of the time). This is the cheapest gain that is left.
