@@ -98,8 +98,12 @@ def test_status_advises_the_removal_of_a_revoked_coordinator():
 @pytest.mark.cluster
 @pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
 def test_etcd_refuses_the_old_keys_of_a_reissued_coordinator(tmp_path):
+    def has_healthy_store(status):
+        return [item.problem for item in status.store_members] == [None] * 3
+
     with LocalCluster(directory := tmp_path / "fleet", create_job(), 2, store="etcd") as cluster:
-        commit_batches(cluster.client, 1)  # Only an etcd cluster that has formed can restart.
+        commit_batches(cluster.client, 1)
+        cluster.wait_for_status(has_healthy_store)  # Only a member that has joined can restart.
         name = cluster.coordinator_names[0]
         key_directory = directory / "nodes" / name
         shutil.copytree(key_directory, tmp_path / "old", ignore=shutil.ignore_patterns("data*"))
@@ -109,7 +113,7 @@ def test_etcd_refuses_the_old_keys_of_a_reissued_coordinator(tmp_path):
         for member in cluster.coordinator_names:
             cluster.start_node(member)
         commit_batches(cluster.client, 2)
-        cluster.wait_for_status(lambda status: [item.problem for item in status.store_members] == [None] * 3)
+        cluster.wait_for_status(has_healthy_store)
         for member in cluster.coordinator_names:
             assert list_accepted_keys(directory, member, tmp_path / "old") == []
             assert len(list_accepted_keys(directory, member, key_directory)) == 3
