@@ -116,6 +116,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A coordinator cannot take snapshots, so a recovery may take longer. Run livestage status."
+      - alert: LivestageBackupOverdue
+        expr: |
+          max by (job) (job:livestage_condition:max{kind="backup_overdue"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest backup is too old, and trims wait for the next. Check livestage backup."
       - alert: LivestageCertificatesExpiring
         expr: |
           max by (job) (job:livestage_condition:max{kind="certificates_expiring"})

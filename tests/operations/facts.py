@@ -163,6 +163,12 @@ CASES = [
         "warning",
         "no space",
     ),
+    (
+        create_facts(backup_step=5, backup_time=UNIX_TIME - 3 * 86400, backup_due_time=UNIX_TIME - 1),
+        "backup_overdue",
+        "warning",
+        "3 days old",
+    ),
     (create_facts(unavailable_step=7), "log_unavailable", "critical", "step 7"),
     (
         create_facts(certificate_expiry_time=UNIX_TIME + 89 * 86400),

@@ -14,6 +14,7 @@ import msgspec
 import typer
 
 from livestage.cli.csv_options import DEFAULT_SCHEMA, add_csv_options
+from livestage.cli.feed_restart import restart_after_restore
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import print_json
 from livestage.feed.files.names import remove_compression_suffix
@@ -213,6 +214,7 @@ def create_job_batcher(
 
 @app.command()
 @add_csv_options
+@restart_after_restore
 def feed_batches(
     source: Annotated[str | None, typer.Argument(help=SOURCE_HELP)] = None,
     config: ConfigOption = None,

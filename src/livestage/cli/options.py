@@ -33,7 +33,7 @@ WindowJobOption = Annotated[
 ]
 WorkDirectoryOption = Annotated[
     Path | None,
-    typer.Option(exists=True, file_okay=False, help="Where to put the temporary copy of the log."),
+    typer.Option(exists=True, file_okay=False, help="Where to put temporary snapshots and steps."),
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 

@@ -170,6 +170,9 @@ def _describe_storage(status: ClusterStatus) -> Iterator[tuple[str, str]]:
     text = ", ".join(f"step {step} on {name}" for name, step in steps.items()) or "none"
     text += f"; a recovery replays {max(0, status.head - newest_step)} steps"
     yield "Snapshots", text + (", with earlier code" if newest_step < status.revision_step else "")
+    if status.backup_time is not None:
+        age = format_duration(max(0.0, status.unix_time - status.backup_time))
+        yield "Backup", f"step {status.backup_step}, {age} ago"
     forecasts = [
         (item.storage.time_to_full_s, item.name, item.storage.free_bytes or 0)
         for item in live

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, NoReturn, Self, TypeVar
+from typing import Any, BinaryIO, NoReturn, Self, TypeVar
 
 import msgspec
 from urllib3 import BaseHTTPResponse
@@ -14,6 +14,7 @@ from urllib3 import BaseHTTPResponse
 from livestage.client.errors import WaitTimeoutError
 from livestage.client.session import ApiSession, compute_deadline
 from livestage.protocol import api
+from livestage.protocol.backups import BackupRecord, RestoreReport, RestoreRequest, StoreState
 from livestage.protocol.coordinator_set import (
     CoordinatorChangeProgress,
     CoordinatorChangeRequest,
@@ -329,6 +330,40 @@ class ApiClient:
         """Abandon the steps, batches and commands that `coordinator` lacks."""
         return self._call("POST", "/v1/history/choose", HistorySummary, coordinator=coordinator)
 
+    # The requests of `livestage.backup`.
+
+    def get_store_state(self) -> StoreState:
+        return self._call("GET", "/v1/backup/state", StoreState)
+
+    def get_queued_batch(self, step: int) -> bytes | None:
+        """Return `None` if `step` is committed."""
+        return self._call("GET", "/v1/backup/batch", bytes | None, {"step": step})  # type: ignore[arg-type]
+
+    def record_backup(self, record: BackupRecord | None) -> None:
+        body = None if record is None else msgspec.json.encode(record)
+        self._call("DELETE" if record is None else "POST", "/v1/backup", dict[str, Any], body=body)
+
+    def assess_restore(self, coordinator: str, action: str, request: RestoreRequest) -> RestoreReport:
+        """`action` is `check`, or `prepare`, after which a coordinator without data no longer leads."""
+        body = msgspec.msgpack.encode(request)
+        return self._call("POST", f"/v1/restore/{action}", RestoreReport, body=body, coordinator=coordinator)
+
+    def upload_restored_file(self, coordinator: str, path: str, file: BinaryIO, digest: bytes) -> None:
+        query = {"path": path, "digest": digest.hex()}
+        self._call(
+            "PUT",
+            "/v1/restore/file",
+            dict[str, Any],
+            query,
+            file,
+            wait_s=api.MAX_WAIT_S,
+            coordinator=coordinator,
+        )
+
+    def install_backup(self, coordinator: str, request: RestoreRequest) -> None:
+        body = msgspec.msgpack.encode(request)
+        self._call("POST", "/v1/restore/install", dict[str, Any], body=body, coordinator=coordinator)
+
     # The log.
 
     def get_log_info(self, coordinator: str | None = None) -> api.LogInfo:
@@ -393,7 +428,7 @@ class ApiClient:
         path: str,
         response_type: type[T],
         query: Mapping[str, object] | None = None,
-        body: Buffer | None = None,
+        body: Buffer | BinaryIO | None = None,
         deadline: float | None = None,
         wait_s: float = 0.0,
         coordinator: str | None = None,

@@ -112,8 +112,7 @@ def _write_copy(
     def list_sources() -> Sequence[str | None]:
         return list_live_coordinators(client) if is_confirmed else [None]
 
-    stage_copy = _fill_empty_directory if output_directory.is_dir() else _create_directory_atomically
-    with stage_copy(output_directory.resolve()) as directory:
+    with create_log_directory(output_directory) as directory:
         file_system = LocalFileSystem(directory)
         writer = LogWriter(file_system, manifest, "")
         checksum: bytes | None = None
@@ -130,7 +129,7 @@ def _write_copy(
                 )
 
             try:
-                _try_coordinators(list_sources(), download_base)
+                try_coordinators(list_sources(), download_base)
                 file_system.sync_file(BASE_SNAPSHOT_FILE)
             except LivestageError:
                 if info.first_step > 1:
@@ -140,7 +139,7 @@ def _write_copy(
             download = partial(
                 download_coordinator_initial_snapshot, client, manifest, directory / INITIAL_SNAPSHOT_FILE
             )
-            checksum = _try_coordinators(list_sources(), download)
+            checksum = try_coordinators(list_sources(), download)
             file_system.sync_file(INITIAL_SNAPSHOT_FILE)
             if is_confirmed and not has_initial_snapshot_digest(manifest):
                 _compare_initial_snapshots(
@@ -159,7 +158,7 @@ def list_live_coordinators(client: ApiClient) -> list[str]:
     return [item.name for item in items if item.is_live]
 
 
-def _try_coordinators(names: Sequence[str | None], download: Callable[[str | None], T]) -> T:
+def try_coordinators(names: Sequence[str | None], download: Callable[[str | None], T]) -> T:
     """Return the first result of `download`, which checks the file of the coordinator that it receives."""
     problems = []
     for name in names:
@@ -243,6 +242,16 @@ def trim_log(client: ApiClient, snapshot: Path, on_progress: Callable[[int, int]
 
 
 @contextlib.contextmanager
+def create_log_directory(output_directory: Path) -> Iterator[Path]:
+    """Yield a directory whose files appear in `output_directory`, which is new or empty, on success."""
+    _check_output_directory(output_directory)
+    stage_copy = _fill_empty_directory if output_directory.is_dir() else _create_directory_atomically
+    with stage_copy(output_directory.resolve()) as directory:
+        LocalFileSystem(directory)
+        yield directory
+
+
+@contextlib.contextmanager
 def _create_directory_atomically(path: Path) -> Iterator[Path]:
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
     try:
@@ -285,7 +294,7 @@ def download_automatic_snapshot(client: ApiClient, path: Path, coordinator: str,
 def download_initial_snapshot(client: ApiClient, path: Path) -> bytes:
     """Write an intact copy of the job's `initial_snapshot` to `path`, and return its checksum."""
     manifest = client.get_manifest()
-    return _try_coordinators(
+    return try_coordinators(
         list_live_coordinators(client),
         partial(download_coordinator_initial_snapshot, client, manifest, path),
     )

@@ -75,7 +75,7 @@ def download_replay_inputs(
         for location in locations:
             on_progress(f"Downloading the snapshot of step {location.step}", 0, 1)
             try:
-                _download_snapshot(client, location, log_directory / _SNAPSHOT_FILE)
+                download_snapshot(client, location, log_directory / _SNAPSHOT_FILE)
             except LivestageError as error:
                 problems.append(f". Step {location.step} on {location.coordinator}: {error}")
             else:
@@ -100,7 +100,7 @@ def _read_origin_step(path: Path, manifest: JobManifest) -> int:
     return 0 if manifest.can_start_from(digests) else read_snapshot_step(path)
 
 
-def _download_snapshot(client: ApiClient, location: SnapshotLocation, path: Path) -> None:
+def download_snapshot(client: ApiClient, location: SnapshotLocation, path: Path) -> None:
     if location.is_base:
         log_transfer.download_base_snapshot(client, path, location.coordinator)
     else:

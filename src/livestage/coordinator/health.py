@@ -115,7 +115,7 @@ def list_conditions(facts: CoordinatorFacts) -> tuple[Condition, ...]:
     conditions = [*_check_store(facts), *_check_coordinators(facts), *_check_storage(facts)]
     if isinstance(facts, ClusterFacts):
         conditions += [*_check_progress(facts), *_check_feed(facts), *_check_workers(facts)]
-        conditions += _check_links(facts)
+        conditions += [*_check_links(facts), *_check_backup(facts)]
     return tuple(sorted(conditions, key=lambda condition: list(Severity).index(condition.severity)))
 
 
@@ -263,6 +263,14 @@ def _check_storage(facts: CoordinatorFacts) -> Iterator[Condition]:
             message = f"{name} cannot take a snapshot: {storage.snapshot_problem}."
             advice = "Check its disk and its links to the workers. Without snapshots, `recover` takes longer."
             yield Condition(Kind.SNAPSHOT_FAILED, WARNING, message, advice)
+
+
+def _check_backup(facts: ClusterFacts) -> Iterator[Condition]:
+    if facts.backup_time is not None and facts.unix_time > (facts.backup_due_time or math.inf):
+        age_s = facts.unix_time - facts.backup_time
+        message = f"The newest backup, of step {facts.backup_step}, is {format_duration(age_s)} old."
+        advice = "Run `livestage backup URL`, for which trims wait, or else `livestage backup --forget`."
+        yield Condition(Kind.BACKUP_OVERDUE, WARNING, message, advice, elapsed_s=age_s)
 
 
 def _check_links(facts: ClusterFacts) -> Iterator[Condition]:

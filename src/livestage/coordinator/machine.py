@@ -9,6 +9,7 @@ from livestage.coordinator.consensus.election import STORE_TIMEOUT_S
 from livestage.coordinator.context import TICK_INTERVAL_S, Context
 from livestage.coordinator.errors import (
     BackpressureError,
+    ConflictError,
     NotLeaderError,
     ResultCallback,
     SequenceConflictError,
@@ -35,6 +36,7 @@ from livestage.protocol.api import (
     RollbackProgress,
     RollbackRequest,
 )
+from livestage.protocol.backups import BackupRecord
 from livestage.protocol.commands import Command, CommandKind, CommandOrder
 from livestage.protocol.coordinator_set import (
     CoordinatorChangeProgress,
@@ -509,6 +511,25 @@ class Coordinator:
             leader.controls.request_revocation(names, wait_for_nodes)
 
         self._run_request(revoke, callback)
+
+    def get_queued_batch(self, step: int) -> memoryview | None:
+        """Return `None` if `step` is committed."""
+        leader = self._get_working_leader()
+        if (payload := leader.get_batch(step)) is None and step > leader.state.head:
+            raise UnavailableError(f"the leader does not have the batch of step {step}")
+        return payload
+
+    def record_backup(self, record: BackupRecord | None, callback: ResultCallback[None]) -> None:
+        """Store that a backup has the steps up to `record.step`. `None` forgets all backups."""
+
+        def store_record(leader: Leader, done: ResultCallback[None]) -> None:
+            if record and not (
+                self.get_node().copy.contains(record.position) and record.step <= leader.state.head
+            ):
+                raise ConflictError(f"the backup of step {record.step} is not of the job's present history")
+            leader.controls.request_backup_record(record, partial(done, None))
+
+        self._run_request(store_record, callback)
 
     def trim_log(self, callback: ResultCallback[int]) -> None:
         """Delete this coordinator's segments behind `log/base.safetensors`. Pass the new first step.

@@ -97,6 +97,9 @@ class Node:
         self.has_caught_up = False
         """Whether this process has once had everything that took effect. Until then it does not count."""
         self.leader: Leader | None = None
+        self.stored_values: dict[str, bytes] = {}
+        """On the leader, the store after the last transaction that has taken effect."""
+        self.is_awaiting_restore = False
         self._replicated_store: ReplicatedStore | None = None
         self._foreign_peers: set[str] = set()
         """Those whose logs may be of another history."""
@@ -196,6 +199,11 @@ class Node:
 
     def find_refusal(self) -> str | None:
         """Return why this coordinator may not lead, unless it has a working leader or merely no majority."""
+        if self.is_awaiting_restore:
+            return (
+                f"{self._context.name} waits for `livestage restore`. If that has failed, repeat it, or "
+                "restart the coordinator to continue without the backup"
+            )
         if not self._context.is_listed:
             return (
                 f"{self._context.name} at {self._context.endpoint.address} is not a coordinator of the job. "
@@ -260,6 +268,11 @@ class Node:
             self.start_gate.is_overridden = True
             message = f"an operator started {self._context.name} without the workers' confirmation"
             self._context.report_incident("start_overridden", message)
+
+    def await_restore(self) -> None:
+        """Neither lead nor campaign in this process, so that the job acknowledges nothing."""
+        self.is_awaiting_restore, self.election.is_candidate = True, False
+        self.election.release_term()
 
     def choose_own_history(self) -> None:
         """Abandon every known transaction that the copy lacks. Without any, this has no effect."""
@@ -529,6 +542,7 @@ class Node:
             self._on_deposed()
 
     def _handle_stored(self, state: StoredState) -> None:
+        self.stored_values = self.copy.values
         self.revocations.update_list()
         self.send_heartbeats()
 

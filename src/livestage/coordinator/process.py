@@ -28,6 +28,7 @@ from livestage.storage.files import (
     read_small_file,
     write_file_atomically,
 )
+from livestage.storage.restore_files import install_uploads
 from livestage.storage.snapshot_check import verify_snapshot
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.transport.event_log import abort_process
@@ -64,8 +65,10 @@ def run_coordinator(config: CoordinatorConfig) -> int:
             InitialSnapshot(config, manifest).add_to_log()
         gc.freeze()
         gc.set_threshold(_COLLECTION_THRESHOLD)
-        run_event_loop(_serve(config, endpoint, manifest, file_system, damage))
-    return 0
+        while True:
+            install_uploads(Path(config.data_directory))
+            if not run_event_loop(_serve(config, endpoint, manifest, file_system, damage)):
+                return 0
 
 
 def _claim_data_directory(file_system: FileSystem, config: CoordinatorConfig, job_id: str) -> str | None:
@@ -116,11 +119,19 @@ async def _serve(
     manifest: JobManifest,
     file_system: FileSystem,
     damage: str | None,
-) -> None:
+) -> bool:
+    """Return whether to start again, which installs a backup."""
     loop = asyncio.get_running_loop()
     stop_requested, resigned = asyncio.Event(), asyncio.Event()
+    is_signalled = False
+
+    def handle_signal() -> None:
+        nonlocal is_signalled
+        is_signalled = True
+        stop_requested.set()
+
     for signal_number in (signal.SIGTERM, signal.SIGINT):
-        loop.add_signal_handler(signal_number, stop_requested.set)
+        loop.add_signal_handler(signal_number, handle_signal)
     async with contextlib.AsyncExitStack() as stack:
         stack.callback(loop.create_task(_collect_garbage_periodically()).cancel)
         store = open_store(config.store, manifest.job_id)
@@ -129,7 +140,8 @@ async def _serve(
         stack.callback(environment.join_lanes, _LANE_EXIT_TIMEOUT_S)
         stack.callback(environment.close)
         loop.set_exception_handler(lambda _, context: _handle_loop_error(environment, context))
-        logging.getLogger().addHandler(_EventLogHandler(environment))
+        logging.getLogger().addHandler(log_handler := _EventLogHandler(environment))
+        stack.callback(logging.getLogger().removeHandler, log_handler)
         store.on_error_changed = lambda error: environment.log_event("store_error", error=error)
         coordinator = Coordinator(
             environment,
@@ -148,6 +160,7 @@ async def _serve(
                 store,
                 config,
                 endpoint.api_address,
+                stop_requested.set,
             )
         )
         if damage is not None:
@@ -159,6 +172,7 @@ async def _serve(
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(resigned.wait(), RESIGN_TIMEOUT_S)
         environment.log_event("coordinator_stopped", has_resigned=resigned.is_set())
+    return not is_signalled
 
 
 def _handle_loop_error(environment: AsyncioEnvironment, context: dict[str, Any]) -> None:

@@ -11,6 +11,7 @@ from livestage.coordinator.consensus.lineage import Lineage
 from livestage.coordinator.members import Member
 from livestage.coordinator.spikes import SpikeBaseline
 from livestage.protocol.api import ProducerResponse
+from livestage.protocol.backups import BackupRecord
 from livestage.protocol.commands import CommandHistory
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError
@@ -30,7 +31,7 @@ T = TypeVar("T")
 STORE_FORMAT_VERSION = 4
 """Version 1 had no copies on the coordinators, and no more of the lineage than its term and index.
 Version 2's lineage had no acknowledged position and no abandoned terms. Version 3 had no cursors, no
-origins and no membership delta. Each earlier value is valid in this version."""
+origins, no backup and no membership delta. Each earlier value is valid in this version."""
 
 GUARD_PREFIX = "guard/"
 TERM_KEY = "guard/term"
@@ -139,6 +140,8 @@ class Settings(Struct, frozen=True):
     """The newest step behind which a coordinator may have trimmed. No rollback restores an earlier one."""
     retraining: Retraining | None = None
     """Of the last committed rollback."""
+    backup: BackupRecord | None = None
+    """No trim goes beyond its step."""
 
     @property
     def last_skipped_step(self) -> int:

@@ -22,6 +22,10 @@ SUBMIT_ATTEMPT_TIMEOUT_S = 5.0
 """How long a submission is blocked before the feed reports why."""
 
 
+class JobRestoredError(ConflictError):
+    """The job no longer has batches that it had acknowledged to this process."""
+
+
 class BatchReceiver(Protocol):
     """The part of `Client` that the feed uses."""
 
@@ -85,7 +89,10 @@ class Submitter:
                 except ConflictError as error:
                     payloads.pop()  # An attempt before the update may have been stored without a reply.
                     if not payloads:
-                        raise ConflictError(
+                        is_restored = (
+                            self._receiver.get_producer(progress.producer).last_sequence < sequence - 1
+                        )
+                        raise (JobRestoredError if is_restored else ConflictError)(
                             f"the job does not expect batch {sequence} of producer {progress.producer!r} "
                             f"({error}). Another feed has that producer, or the job was restored. Run one "
                             "feed again, which continues where the job is"

@@ -38,6 +38,7 @@ class ConditionKind(enum.Enum):
     COORDINATOR_DISK_PROBLEM = "coordinator_disk_problem"
     COORDINATOR_DISK_FILLING = "coordinator_disk_filling"
     SNAPSHOT_FAILED = "snapshot_failed"
+    BACKUP_OVERDUE = "backup_overdue"
     LOG_DAMAGED = "log_damaged"
     LOG_UNAVAILABLE = "log_unavailable"
     CERTIFICATES_EXPIRING = "certificates_expiring"

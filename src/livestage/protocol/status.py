@@ -285,6 +285,10 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     last_spike_step: int | None = None
     retrain_batch_count: int = 0
     """The batches of `rollback --retrain` that the leader has yet to queue."""
+    backup_step: int | None = None
+    backup_time: float | None = None
+    backup_due_time: float | None = None
+    """These three are of the newest verified backup. After the last, the next one is overdue."""
     needs_upgrade: bool = False
     """Whether the job waits for the revision that gives it this release's `compute_version`."""
 

@@ -12,13 +12,13 @@ PENDING_DIRECTORY = "pending"
 _FILE_NAME = re.compile(r"([0-9]{12})-([0-9a-f]{64})\.batch")
 
 
-def _get_path(step: int, batch_digest: bytes) -> str:
+def get_pending_path(step: int, batch_digest: bytes) -> str:
     return f"{PENDING_DIRECTORY}/{step:012d}-{batch_digest.hex()}.batch"
 
 
 def write_pending_batch(file_system: FileSystem, step: int, batch_digest: bytes, payload: Buffer) -> None:
     """Store a batch durably. A torn file fails its digest, so no temporary file is needed."""
-    path = _get_path(step, batch_digest)
+    path = get_pending_path(step, batch_digest)
     with contextlib.suppress(FileNotFoundError):
         file_system.truncate(path, 0)  # Frees a bad sector, which a write of part of a page would read.
     file_system.write(path, 0, [payload])
@@ -27,7 +27,7 @@ def write_pending_batch(file_system: FileSystem, step: int, batch_digest: bytes,
 
 
 def delete_pending_batch(file_system: FileSystem, step: int, batch_digest: bytes) -> None:
-    file_system.delete(_get_path(step, batch_digest))
+    file_system.delete(get_pending_path(step, batch_digest))
 
 
 def list_pending_batches(file_system: FileSystem) -> list[tuple[int, bytes, str]]:

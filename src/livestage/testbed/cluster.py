@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
 import msgspec
+import yaml  # type: ignore[import-untyped]
 from msgspec.structs import replace
 
 from livestage.client import Client, UnavailableError
@@ -301,6 +302,18 @@ class LocalCluster:
         if self.store == "etcd" and name in self.coordinator_names and not self.is_running(f"{name}-etcd"):
             self._spawn_process(name, "etcd", self.choose_etcd_config(name))
         self._spawn_process(name, self._get_kind(name), config_path)
+
+    def restart_with_empty_disks(self, kept_names: Sequence[str] = ()) -> None:
+        """Kill all nodes, erase the store and every disk but those of `kept_names`, and start them."""
+        self.kill_nodes(list(filter(self.is_running, self.node_names)))
+        for path in self.directory.glob("metadata.sqlite*"):
+            path.unlink()
+        for name in self.coordinator_names if self.store == "etcd" else ():
+            settings = yaml.safe_load(self.get_config_path(name).with_name(ETCD_CONFIG_NAME).read_text())
+            disks.erase_disk(self.get_config_path(name).parent / settings["data-dir"])
+        self._new_etcd_members = set(self.coordinator_names)
+        for name in self.node_names:
+            self.start_node(name, "keep" if name in kept_names else "empty")
 
     def start_added_coordinator(self, name: str) -> None:
         """Start a coordinator from `init --update`, once `change-coordinators` asks for its etcd member."""

@@ -140,6 +140,9 @@ def _collect_storage_metrics(status: ClusterStatus) -> Iterator[Metric]:
     live = [coordinator for coordinator in status.coordinators if coordinator.is_live]
     steps = {item.name: item.find_newest_snapshot(status.rollbacks) for item in live}
     yield _create_labelled_gauge("snapshot_step", "The newest usable snapshot, or 0.", "coordinator", steps)
+    age_s = None if status.backup_time is None else status.unix_time - status.backup_time
+    yield _create_gauge("backup_age_seconds", "Of the newest verified backup.", age_s)
+    yield _create_gauge("backup_step", "The last step in the newest verified backup.", status.backup_step)
     for field, name, description in (
         ("free_bytes", "disk_free_bytes", "Free space for the data directory."),
         ("time_to_full_s", "disk_full_seconds", "Until the log fills the disk, at its recent rate."),

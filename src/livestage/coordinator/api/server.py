@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import Any, cast
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from livestage.coordinator.api.acceptor import accept_connections
+from livestage.coordinator.api.backup_routes import RESTORE_PATHS, BackupRoutes
 from livestage.coordinator.api.event_recorder import EventRecorder
 from livestage.coordinator.api.history_routes import HistoryRoutes
 from livestage.coordinator.api.http import ApiError, authorization_check, create_error_response
@@ -42,7 +43,7 @@ MAX_CONCURRENT_REQUESTS = 512
 KEEPALIVE_TIMEOUT_S = 60.0
 SHUTDOWN_TIMEOUT_S = 0.05
 _ASSETS = read_assets()
-_DISCOVERY_PATHS = ("/v1/leader", "/metrics", *START_PATHS, *_ASSETS)
+_DISCOVERY_PATHS = ("/v1/leader", "/metrics", *START_PATHS, *RESTORE_PATHS, *_ASSETS)
 """Until it knows a leader, a coordinator answers only these. They reveal no batch and no state."""
 
 
@@ -84,7 +85,7 @@ class _RequestGuard:
                 raise ApiError(ErrorCode.NOT_FOUND, f"no route {request.method} {format_value(request.path)}")
             if request.path not in _DISCOVERY_PATHS:
                 self._check_revocations_known()
-            elif request.path in START_PATHS:
+            elif request.path in (*START_PATHS, *RESTORE_PATHS):
                 self._check_reported_revocations(request.method, certificate)
             response = await handler(request)
             if request.method == "GET" and not response.prepared:  # A long poll can outlast a revocation.
@@ -165,6 +166,7 @@ async def serve_api(
     store: AsyncioStore,
     config: CoordinatorConfig,
     address: str,
+    request_restart: Callable[[], None] = lambda: None,
 ) -> AsyncIterator[None]:
     """Serve the API on `address` while the context is open."""
     notifier = ChangeNotifier(coordinator)
@@ -179,6 +181,7 @@ async def serve_api(
     application = web.Application(middlewares=[guard.handle_request])
     application.add_routes(ClusterRoutes(coordinator, config, notifier, probes, validations).list_routes())
     application.add_routes(StartRoutes(coordinator).list_routes())
+    application.add_routes(BackupRoutes(coordinator, request_restart).list_routes())
     log_routes = LogRoutes(coordinator, config, keeper)
     application.add_routes(log_routes.list_routes())
     history_routes = HistoryRoutes(coordinator, history, validations)

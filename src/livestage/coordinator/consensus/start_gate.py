@@ -64,7 +64,7 @@ class StartGate:
         reason = f"waits for the workers to confirm that there is none. Start {workers}"
         if not workers:
             reason = "its configuration lists no workers that could confirm that there is none"
-        if holders := self._list_unknown_holders():
+        if holders := self.list_unknown_holders():
             reason = f"the disks of {format_names(holders)} have a stage. Restore the coordinators' disks"
         return f"{name} has no job on its disk, and {reason}. If the job is new, run `livestage start`"
 
@@ -81,14 +81,14 @@ class StartGate:
     def _list_unheard_workers(self) -> list[str]:
         return sorted(self._get_known_workers() - self._reports.keys())
 
-    def _list_unknown_holders(self) -> list[str]:
+    def list_unknown_holders(self) -> list[str]:
         """A worker of version 0.1, or one whose witness file is damaged, has a stage and no witness."""
         if self._copy.get_state().members:
             return []
         return sorted(name for name, report in self._reports.items() if report.disk_stage is not None)
 
     def _has_heard_everyone(self) -> bool:
-        is_unconfirmed = self._list_unheard_workers() or self._list_unknown_holders()
+        is_unconfirmed = self._list_unheard_workers() or self.list_unknown_holders()
         return bool(self._get_known_workers()) and not is_unconfirmed
 
     def _has_heard_most_members(self) -> bool:

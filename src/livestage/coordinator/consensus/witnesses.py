@@ -24,7 +24,7 @@ from livestage.protocol.errors import check_invariant
 from livestage.protocol.replication import StoreWitness
 from livestage.protocol.text import format_names
 from livestage.protocol.timeouts import TIMEOUTS
-from livestage.protocol.witness import Position, Witness, describe_witness
+from livestage.protocol.witness import NO_WITNESS, Position, Witness, describe_witness
 
 WITNESS_COUNT = 8
 """How many workers get a witness that a transaction waits for. All others get one each second."""
@@ -42,8 +42,8 @@ class Witnesses:
         self._unverifiable: dict[str, Witness] = {}
         """The last witness of each node whose last one was unverifiable."""
         self._review_basis: object = None
-        self._reported_positions: dict[str, Position] = {}
-        """Of each node's last witness."""
+        self._reports: dict[str, Witness] = {}
+        """Each node's last witness."""
         self._failed_workers: set[str] = set()
         """Those that have failed to write the waiter's witness."""
         self._writing_workers: set[str] = set()
@@ -56,13 +56,17 @@ class Witnesses:
     def handle_report(self, node: str, witness: Witness) -> Verdict:
         """Take the witness that a worker or a coordinator has on its disk."""
         verdict = self._copy.add_witness(witness)
-        if node in self._reported_positions or len(self._reported_positions) < 2 * MAX_REGISTRATION_COUNT:
-            self._reported_positions[node] = witness.position
+        if node in self._reports or len(self._reports) < 2 * MAX_REGISTRATION_COUNT:
+            self._reports[node] = witness
         if verdict is not Verdict.UNVERIFIABLE:
             self._unverifiable.pop(node, None)
         elif node in self._unverifiable or len(self._unverifiable) < MAX_REGISTRATION_COUNT:
             self._unverifiable[node] = witness
         return verdict
+
+    def get_reports(self) -> dict[str, Witness]:
+        """Return each node's last witness."""
+        return self._reports
 
     def record_writes(self, worker: str, failed_position: Position, pending_position: Position) -> None:
         if self._waiter is not None and failed_position == self._waiter[0].position:
@@ -162,7 +166,7 @@ class Witnesses:
     def _should_await_worker(self, witness: Witness) -> bool:
         """Return whether no worker has witnessed `witness.acknowledged_position`, and one still may."""
         position, workers = witness.acknowledged_position, self._peers.list_workers()
-        reported = {Position(), *(self._reported_positions.get(name, Position()) for name in workers)}
+        reported = {Position(), *(self._reports.get(name, NO_WITNESS).position for name in workers)}
         if any(item >= position and self._copy.contains(item) for item in reported):
             return False
         is_outnumbered = len(workers) < self._peers.get_highest_worker_count()
@@ -179,7 +183,7 @@ class Witnesses:
             recipients += environment.random.sample(failed, min(retry_count, len(failed)))
         for worker in recipients:
             # A worker that overwrote another history's witness would keep that history's state.
-            if self._copy.contains(self._reported_positions.get(worker, Position())):
+            if self._copy.contains(self._reports.get(worker, NO_WITNESS).position):
                 environment.send(worker, StoreWitness(witness, is_awaited=True))
 
     def release_waiter(self) -> None:

@@ -19,6 +19,7 @@ from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.progress import add_rollback, count_discarded_steps, get_pending_value
 from livestage.coordinator.schema import StoredState
 from livestage.coordinator.transactions import Draft
+from livestage.protocol.backups import BackupRecord
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobConfig, JobManifest
 from livestage.protocol.messages import NO_VERSION
@@ -112,6 +113,11 @@ def find_trim_refusal(state: StoredState, step: int) -> str | None:
         )
     if (active := state.get_active_rollback()) is not None and active.target.version < step:
         return f"the snapshot has step {step}, and a rollback to step {active.target.version} is in progress"
+    if (backup := state.settings.backup) is not None and step > max(backup.step, state.settings.base_step):
+        return (
+            f"the snapshot has step {step}, but the newest backup has only step {backup.step}; run "
+            "`livestage backup URL` first, or `livestage backup --forget` if you make no more backups"
+        )
     ranges = state.list_retrained_ranges()
     if ranges and ranges[0].start < step - log_format.TRIM_MARGIN_STEPS:
         return (
@@ -197,6 +203,15 @@ class Controls:
             draft.on_applied.append(lambda: callback(refusal))
 
         self._commands.append(add_base_step)
+
+    def request_backup_record(self, record: BackupRecord | None, callback: Callable[[], None]) -> None:
+        def add_record(draft: Draft) -> None:
+            stored = self._state.settings.backup
+            if record is None or stored is None or stored.position <= record.position:
+                add_settings(draft, self._state, backup=record)
+            draft.on_applied.append(callback)
+
+        self._commands.append(add_record)
 
     def add_command(self, draft: Draft) -> bool:
         """Add the oldest waiting command, if there is one."""

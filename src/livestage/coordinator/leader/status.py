@@ -32,7 +32,7 @@ def collect_facts(
     leader: Leader, common: CoordinatorFacts, step_wait_s: float, commit_times: Sequence[float]
 ) -> ClusterFacts:
     context, state, fleet = leader.context, leader.state, leader.fleet
-    halt = _find_halt(leader)
+    halt, backup = _find_halt(leader), state.settings.backup
     head_record = state.commits.get(state.head)
     loss = None if head_record is None or head_record.spec.is_skipped else head_record.reduction.loss
     stages = tuple(_create_stage_status(leader, index) for index in range(len(fleet.stages)))
@@ -89,6 +89,9 @@ def collect_facts(
         pending_rollback_version=pending.target.version if (pending := state.get_active_rollback()) else None,
         retrain_batch_count=sum(map(len, state.list_retrained_ranges())),
         last_rollback_id=state.settings.rollback.attempt_id if state.settings.rollback else 0,
+        backup_step=None if backup is None else backup.step,
+        backup_time=None if backup is None else backup.unix_s,
+        backup_due_time=None if backup is None else backup.compute_due_time(context.manifest.state_bytes),
         needs_upgrade=context.job.needs_upgrade,
         revision_step=state.settings.revision_step,
         is_earlier_revision_needed=any(

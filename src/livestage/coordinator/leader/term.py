@@ -215,7 +215,7 @@ class Leader:
             )
         )
         self.throttle.handle_tick(self.state.head)
-        halt = self.health.handle_tick(self._get_batch(self.state.head + 1) is not None)
+        halt = self.health.handle_tick(self.get_batch(self.state.head + 1) is not None)
         self._effectiveness.handle_tick(halt, elapsed_s)
         self._reruns.handle_tick()
         self.compute_upgrade.handle_tick()
@@ -440,7 +440,7 @@ class Leader:
             self._add_runnable_steps()
             self._views.publish_steps()
 
-    def _get_batch(self, step: int) -> memoryview | None:
+    def get_batch(self, step: int) -> memoryview | None:
         if not self.state.head < step <= self.state.last_step:
             return None
         return self._pending.get_payload(step, self.state.get_batch_record(step).batch_digest)
@@ -456,7 +456,7 @@ class Leader:
         while (
             (step := self.clock.runnable_step + 1) <= last_step
             and self.throttle.get_listing_wait(self.state.head) <= 0
-            and (batch := self._get_batch(step)) is not None
+            and (batch := self.get_batch(step)) is not None
         ):
             self.clock.add_runnable_step(now)
             self._schedule_listing()

@@ -1,0 +1,224 @@
+"""Makes a fleet with empty disks continue the job of a backup. Each phase is safe to repeat.
+
+    check -> prepare -> upload -> install -> recover
+
+One coordinator gets the log, from which the others refill theirs. All get the metadata store.
+"""
+
+import contextlib
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from livestage.backup import catalog
+from livestage.backup.catalog import Backup, StoredFile
+from livestage.backup.locations import BackupLocation
+from livestage.client import Client, ConflictError, UnavailableError, log_transfer
+from livestage.client.histories import LEADER_TIMEOUT_S
+from livestage.coordinator import schema
+from livestage.coordinator.consensus.integrity import add_checksum, hash_entries
+from livestage.coordinator.consensus.lineage import AbandonedTerm
+from livestage.coordinator.snapshots.directory import SNAPSHOT_DIRECTORY
+from livestage.protocol.backups import RestoreReport, RestoreRequest
+from livestage.protocol.coordinator_set import CoordinatorSet
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.manifest_file import CopyRecord, encode_manifest
+from livestage.protocol.messages import Role
+from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.revisions import apply_revision
+from livestage.protocol.text import format_names
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.storage import log_format
+from livestage.storage.files import sync_paths
+from livestage.storage.log_pending import get_pending_path
+from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE
+
+POLL_INTERVAL_S = 0.2
+
+ProgressCallback = Callable[[str, int, int], None]
+Reports = dict[str, RestoreReport]
+
+
+def restore_backup(
+    client: Client,
+    location: BackupLocation,
+    backup: Backup,
+    work_directory: Path | None = None,
+    on_progress: ProgressCallback = lambda *progress: None,
+) -> list[str]:
+    """Return once every stage has two holders with the backup's last step. Return the workers not heard."""
+    from livestage.replay.recovery import recover_stages
+
+    reports, absent_workers = _wait_for_nodes(client, backup)
+    if not any(report.is_empty for report in reports.values()):
+        with contextlib.suppress(UnavailableError):
+            if (status := client.get_status(LEADER_TIMEOUT_S)).halt is None and all(
+                item.holders for item in status.stages
+            ):
+                raise ConflictError(f"the job runs at step {status.head}, and needs no restore")
+    with tempfile.TemporaryDirectory(prefix="livestage-restore-", dir=work_directory) as name:
+        directory, snapshot_path = Path(name), None
+        _collect_reports(client, backup, "prepare", list(reports))
+        snapshot = backup.snapshot or next((item for item in backup.origins if item.last_step == 0), None)
+        if snapshot is not None:
+            on_progress("Downloading the snapshot", 0, 1)
+            catalog.download_files(location, [snapshot], snapshot_path := directory / "snapshot.safetensors")
+        target = max(reports, key=lambda name: reports[name].has_log and backup.record.step > 0)
+        paths = []
+        if not (reports[target].has_log and backup.record.step > 0):
+            for path, source in _iterate_files(
+                location, backup, directory / "file", snapshot_path, on_progress
+            ):
+                with source.open("rb") as file:
+                    client.upload_restored_file(target, path, file, catalog.compute_file_digest(file))
+                paths.append(path)
+        on_progress("Starting the coordinators", 0, 1)
+        reports = _collect_reports(client, backup, "check", list(reports))
+        values = _create_values(client, backup, reports)
+        for name in sorted(reports, key=lambda name: name != target):
+            client.install_backup(name, RestoreRequest(values, tuple(paths) if name == target else ()))
+        _collect_reports(client, backup, "check", list(reports))  # Each answers once it has restarted.
+        for name in reports:
+            client.override_start(name)
+        _wait_for_lost_stages(client, backup)
+        recover_stages(client, snapshot_path, work_directory=work_directory, on_progress=on_progress)
+    return absent_workers
+
+
+def extract_log(
+    location: BackupLocation, backup: Backup, output_directory: Path, on_progress: ProgressCallback
+) -> int:
+    """Write the backup's last run of consecutive steps as a log directory, and return its first step."""
+    first_step = backup.record.step + 1
+    for part in reversed(backup.log_parts):
+        if part.last_step + 1 == first_step:
+            first_step = part.first_step
+    with log_transfer.create_log_directory(output_directory) as directory:
+        for start, parts in catalog.group_segments(backup.log_parts, first_step).items():
+            catalog.download_files(location, parts, directory / log_format.get_segment_path("", start))
+            on_progress("Copying the log", parts[-1].last_step, backup.record.step)
+        if first_step > 1:
+            (directory / log_format.TRIM_FILE).write_bytes(_encode_trim_marker(first_step))
+        for origin in backup.origins[-1:]:
+            name = log_format.BASE_SNAPSHOT_FILE if origin.last_step else INITIAL_SNAPSHOT_FILE
+            catalog.download_files(location, [origin], directory / name)
+        manifest_data = encode_manifest(backup.manifest, CopyRecord(backup.record.step))
+        (directory / log_format.MANIFEST_FILE).write_bytes(manifest_data)
+        sync_paths([*directory.iterdir(), directory])
+    return first_step
+
+
+def _encode_trim_marker(first_step: int) -> bytes:
+    return msgspec.json.encode(log_format.create_trim_marker(first_step))
+
+
+def _collect_reports(client: Client, backup: Backup, action: str, names: list[str]) -> Reports:
+    """Raise if a node has data that `backup` lacks."""
+    reports = {}
+    for name in names:
+        try:
+            report = reports[name] = client.assess_restore(name, action, RestoreRequest(backup.values))
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"a restore needs every coordinator, since {name} may have newer data: {error}"
+            ) from error
+        if report.job_id != backup.manifest.job_id:
+            raise InvalidInputError(
+                f"{name} has job_id {report.job_id!r}, but the backup has {backup.manifest.job_id!r}: "
+                "start the nodes from the directories that `livestage init` wrote for that job"
+            )
+        if report.problem is not None:
+            raise ConflictError(
+                f"the restore is refused: {report.problem}, while {backup.describe()}. Continue from those "
+                "disks if you can; after an interrupted restore, run `livestage recover`. To give up their "
+                "data, stop those nodes, rename their data directories, and start them"
+            )
+    return reports
+
+
+def _wait_for_nodes(client: Client, backup: Backup) -> tuple[Reports, list[str]]:
+    """A worker that stays absent can be gone for good. If it returns with newer data, the job stops."""
+    state, start_time = backup.state, time.monotonic()
+    members = {m.name for m in state.members if m.role is not Role.RELEASED} - {*state.settings.revoked}
+    needed_count = QUORUM_SIZE * apply_revision(backup.manifest, state.settings.revision).config.stage_count
+    names = [endpoint.name for endpoint in client.session.discover_coordinators()]
+    while True:
+        reports = _collect_reports(client, backup, "check", names)
+        workers = {name for report in reports.values() for name in report.workers}
+        problem = None
+        if waiting := [name for name, report in reports.items() if not report.is_ready]:
+            problem = f"{format_names(waiting)} cannot read the metadata store. Start the etcd members"
+        elif len(workers) < needed_count:
+            problem = f"the coordinators hear {len(workers)} workers, and the job needs {needed_count}"
+        elapsed_s = time.monotonic() - start_time
+        if problem is None and (members <= workers or elapsed_s > TIMEOUTS.trend_s):
+            return reports, sorted(members - workers)
+        if problem is not None and elapsed_s > (client.timeout_s or TIMEOUTS.absence_s):
+            raise UnavailableError(f"the restore cannot start: {problem}")
+        time.sleep(POLL_INTERVAL_S)
+
+
+def _iterate_files(
+    location: BackupLocation,
+    backup: Backup,
+    work_path: Path,
+    snapshot_path: Path | None,
+    on_progress: ProgressCallback,
+) -> Iterator[tuple[str, Path]]:
+    """Yield each path in a coordinator's data directory, and a checked file that is valid until the next."""
+    log, batches = log_format.LOG_DIRECTORY, backup.state.batches
+    sources: dict[str, list[StoredFile]] = {
+        log_format.get_segment_path(log, start): parts
+        for start, parts in catalog.group_segments(backup.log_parts, backup.first_step).items()
+    }
+    for file in backup.queue:
+        sources[get_pending_path(file.last_step, batches[file.last_step].batch_digest)] = [file]
+    if backup.base_snapshot is not None:
+        sources[f"{log}/{log_format.BASE_SNAPSHOT_FILE}"] = [backup.base_snapshot]
+    for index, (path, files) in enumerate(sources.items()):
+        on_progress("Uploading the log", index, len(sources))
+        catalog.download_files(location, files, work_path)
+        yield path, work_path
+    if backup.first_step > 1:
+        work_path.write_bytes(_encode_trim_marker(backup.first_step))
+        yield f"{log}/{log_format.TRIM_FILE}", work_path
+    if backup.snapshot is not None and snapshot_path is not None:
+        yield f"{SNAPSHOT_DIRECTORY}/{backup.snapshot.last_step:012d}.safetensors", snapshot_path
+
+
+def _create_values(client: Client, backup: Backup, reports: Reports) -> dict[str, bytes]:
+    """Return the backup's store with a term above the empty job's, whose witnesses it abandons."""
+    values, state = dict(backup.values), backup.state
+    term = 1 + max(state.term, *(report.term for report in reports.values()))
+    values[schema.TERM_KEY] = schema.encode_value(schema.Leadership(term))
+    base_step = backup.base_snapshot.last_step if backup.base_snapshot else state.settings.base_step
+    settings = replace(state.settings, backup=backup.record, base_step=base_step)
+    values[schema.SETTINGS_KEY] = schema.encode_value(settings)
+    endpoints = client.config.coordinators
+    if schema.COORDINATORS_KEY in values or any(
+        {*item.coordinators} != {*endpoints} for item in reports.values()
+    ):
+        version = schema.decode_value(
+            values, schema.COORDINATORS_KEY, CoordinatorSet, CoordinatorSet()
+        ).version
+        coordinator_set = replace(CoordinatorSet.from_config(endpoints), version=version + 1)
+        values[schema.COORDINATORS_KEY] = schema.encode_value(coordinator_set)
+    positions = sorted({item.position for report in reports.values() for item in report.empty_witnesses})
+    lineage = schema.decode_lineage(values).add_abandoned_terms(
+        AbandonedTerm(position.term, position.incarnation, has_same_key=False) for position in positions
+    )
+    values[schema.TRANSACTION_KEY] = schema.encode_value(add_checksum(lineage, hash_entries(values)))
+    return values
+
+
+def _wait_for_lost_stages(client: Client, backup: Backup) -> None:
+    """The new leader lists the backup's holders until it has heard that their disks are empty."""
+    deadline = time.monotonic() + TIMEOUTS.trend_s
+    while (status := client.get_status()).head == backup.record.step and time.monotonic() < deadline:
+        if status.halt is not None or status.head == 0:
+            return
+        time.sleep(POLL_INTERVAL_S)

@@ -1,0 +1,203 @@
+"""`livestage backup` and `livestage restore`, on real clusters."""
+
+import os
+import subprocess
+
+import pytest
+from msgspec.structs import replace
+
+from livestage.backup import catalog
+from livestage.backup.creation import create_backup
+from livestage.backup.locations import DirectoryLocation
+from livestage.protocol.batches import decode_batch
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.job import JobConfig
+from livestage.storage.log import LogReader
+from livestage.storage.log_format import STEPS_PER_SEGMENT, TRIM_MARGIN_STEPS
+from livestage.testbed.cluster import LocalCluster
+from tests.commands import ROOT, build_command, read_json, run_command
+from tests.feed.s3_server import requires_s3, run_s3_server
+from tests.operations.helpers import commit_batches, create_batch, create_job
+
+pytestmark = pytest.mark.cluster
+
+ROWS_PER_BATCH = 4
+
+
+def export_state(cluster, path):
+    cluster.client.export_snapshot(path, full_state=True)
+    return path.read_bytes()
+
+
+def replay_backup(url, directory):
+    """Return the full state that the backup's log gives."""
+    run_command("restore", url, "--log-only", directory)
+    run_command("log", "verify", directory)
+    run_command(
+        "replay", directory, "--full-state", "--output", path := directory.with_suffix(".safetensors")
+    )
+    return path.read_bytes()
+
+
+def flip_last_byte(path):
+    data = path.read_bytes()
+    path.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def test_job_survives_the_loss_of_every_disk_and_trains_each_row_once(tmp_path):
+    job = JobConfig(
+        name="years",
+        model="tests.operations.row_model:RowRegressor",
+        stage_count=2,
+        holders_per_stage=3,
+        data_parallel_size="auto",
+        update_delay=1,
+    )
+    source, url = tmp_path / "rows.csv", tmp_path / "backups"
+    source.write_text("row,target\n")
+
+    def append_rows(first_step, last_step):
+        rows = range((first_step - 1) * ROWS_PER_BATCH, last_step * ROWS_PER_BATCH)
+        with source.open("a") as file:
+            file.writelines(f"{row},{row % 3}\n" for row in rows)
+
+    append_rows(1, 6)
+    with LocalCluster(tmp_path / "cluster", job, 6, store="etcd") as cluster:
+        client = cluster.client
+        command = build_command(
+            "feed", source, "--follow", "--state-directory", tmp_path / "feed", cluster=cluster
+        )
+        with subprocess.Popen(command, cwd=ROOT) as feed:
+            try:
+                client.wait_for_commit(6, 120)
+                assert read_json("backup", url, cluster=cluster)["step"] == 6
+                append_rows(7, 9)
+                client.wait_for_commit(9, 60)
+                client.pause_training()
+                append_rows(10, 12)
+                cluster.wait_for_status(lambda status: status.tail == 12)
+                expected_state = export_state(cluster, tmp_path / "state")
+                assert "has step 9 and 3 queued" in run_command("backup", url, cluster=cluster).stdout
+                client.resume_training()
+                append_rows(13, 16)  # The feed's state file is now ahead of the backup.
+                client.wait_for_commit(16, 60)
+                assert "up to 16" in run_command("restore", url, cluster=cluster, exit_code=1).stderr
+
+                cluster.restart_with_empty_disks()
+                cluster.wait_for_holders()
+                append_rows(17, 20)
+                assert (
+                    "run `livestage restore`"
+                    in run_command("backup", url, cluster=cluster, exit_code=1).stderr
+                )
+                assert "UTC, has step 9" in run_command("restore", url, cluster=cluster).stdout
+                assert export_state(cluster, tmp_path / "state") == expected_state
+                client.resume_training()
+                client.wait_for_commit(20, 120)
+            finally:
+                feed.kill()
+        assert client.get_status().tail == 20
+        run_command("backup", url, cluster=cluster)
+        run_command("log", "verify", cluster=cluster)
+        assert replay_backup(url, tmp_path / "log") == export_state(cluster, tmp_path / "state")
+    entries = LogReader.open_directory(tmp_path / "log").iterate_entries()
+    rows = [row for _, batch in entries for row in decode_batch(batch)["row"].tolist()]
+    assert rows == list(range(20 * ROWS_PER_BATCH))
+
+
+def test_restore_refuses_newer_workers_and_damage_and_can_be_repeated(tmp_path):
+    url = tmp_path / "backups"
+    with LocalCluster(tmp_path / "cluster", create_job(), 3) as cluster:
+        for _ in range(2):
+            commit_batches(cluster.client, 2)
+            run_command("backup", url, cluster=cluster)
+        assert "needs no restore" in run_command("restore", url, cluster=cluster, exit_code=1).stderr
+        commit_batches(cluster.client, 1)
+        holders = cluster.get_holders(0)
+        cluster.restart_with_empty_disks(holders)
+        assert "have newer data" in run_command("restore", url, cluster=cluster, exit_code=1).stderr
+        assert all(any(cluster.get_data_directory(name).glob("records/*")) for name in holders)
+        cluster.kill_nodes(holders)
+        for name in holders:
+            cluster.start_node(name, "empty")
+        cluster.wait_for_holders()
+        flip_last_byte(max(url.glob("log/*")))
+        assert "backups [1, 2]" in run_command("restore", url, cluster=cluster, exit_code=1).stderr
+        assert read_json("restore", url, "--number", 1, cluster=cluster)["step"] == 2
+        assert commit_batches(cluster.client, 1) == 3
+        assert "use another URL" in run_command("backup", url, cluster=cluster, exit_code=1).stderr
+
+
+def test_failed_backup_leaves_earlier_ones_and_later_ones_repair_and_expire_files(tmp_path, monkeypatch):
+    location = DirectoryLocation(url := tmp_path / "backups")
+    with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
+        client = cluster.client
+        commit_batches(client, 2)
+        create_backup(client, location, keep_count=1)
+        earlier_files = read_files(url)
+        commit_batches(client, 2)
+
+        def write_wrong_bytes(path, source):
+            (url / path).write_bytes(source.read()[::-1])
+
+        with monkeypatch.context() as patch, pytest.raises(CorruptDataError, match="what was written"):
+            patch.setattr(location, "write_file", write_wrong_bytes)
+            create_backup(client, location, keep_count=1)
+        assert read_files(url).items() >= earlier_files.items()
+        assert client.get_status().backup_step == catalog.read_backup(location, None).record.step == 2
+
+        result = create_backup(client, location, keep_count=1)
+        assert result.written_bytes == result.backup.log_parts[-1].size
+        assert [(part.first_step, part.last_step) for part in result.backup.log_parts] == [(1, 2), (3, 4)]
+        for path in (min(url.glob("log/*")), *url.glob("snapshots/*")):
+            flip_last_byte(path)
+        backup = create_backup(client, location, keep_count=1).backup
+        expected_paths = {*catalog.list_indexes(location), *(file.path for file in backup.list_files())}
+        assert {str(path.relative_to(url)) for path in read_files(url)} == expected_paths
+        assert len(expected_paths) == 3
+        assert replay_backup(url, tmp_path / "log") == export_state(cluster, tmp_path / "state")
+
+
+@requires_s3
+def test_retention_waits_for_a_backup_in_s3_from_which_the_trimmed_job_is_restored(tmp_path):
+    url, last_step = "s3://data/job", TRIM_MARGIN_STEPS + STEPS_PER_SEGMENT + 10
+    (tmp_path / "s3").mkdir()
+    job = replace(create_job(), snapshot_interval_steps=last_step - 5, log_retention_steps=1)
+    with (
+        run_s3_server(tmp_path / "s3"),
+        LocalCluster(tmp_path / "cluster", job, 2, coordinator_count=3) as cluster,
+    ):
+        client = cluster.client
+        commit_batches(client, 3)
+        run_command("backup", url, cluster=cluster)
+        commit_batches(client, last_step - 5 - 3)
+        cluster.wait_for_status(
+            lambda status: any(item.storage.snapshot_steps for item in status.coordinators)
+        )
+        commit_batches(client, 5)
+        client.export_snapshot(tmp_path / "full", full_state=True)
+        with pytest.raises(InvalidInputError, match="backup has only step 3"):
+            client.trim_log(tmp_path / "full")
+        assert client.get_log_info().base_step is None
+        run_command("backup", url, cluster=cluster)
+        cluster.wait_until(lambda: client.get_log_info().first_step > 1)
+        run_command("backup", url, "--keep", 1, cluster=cluster)
+
+        cluster.restart_with_empty_disks()
+        run_command("restore", url, cluster=cluster)
+        assert client.submit_batch(create_batch(last_step), "test", last_step) == last_step
+        assert export_state(cluster, tmp_path / "state") == (tmp_path / "full").read_bytes()
+        commit_batches(client, 1)
+        cluster.wait_for_status(
+            lambda status: all(item.base_step and item.has_complete_log for item in status.coordinators)
+        )
+        run_command("log", "verify", cluster=cluster)
+        assert "Wrote steps 1 to" in run_command("restore", url, "--log-only", tmp_path / "log").stdout
+        run_command("log", "verify", tmp_path / "log")
+        environment = os.environ | {"AWS_SECRET_ACCESS_KEY": "wrong-secret"}
+        errors = run_command("backup", url, cluster=cluster, exit_code=1, env=environment).stderr
+        assert url in errors and "wrong-secret" not in errors
