@@ -58,3 +58,8 @@ Counting a holder without a speed as slow gained nothing by itself, as the table
 
 The simulator's first model of the faults never freed a shard that its holder had left unfinished. The holder's memory then grew in every step, and the
 leader's rules seemed to make a stall longer. Its figures are not used here.
+
+## Traces of the reclaim and the return
+
+No trace covered the paced run's slowest steps. One host cannot run ten holders and their learners at real speed, so the question for separate machines is:
+what do the steps that stall during a reclaim, an export and a return wait for? Copies and exports load each stage by itself, so four stages on 44 machines should answer it.
