@@ -105,7 +105,7 @@ def test_job_survives_the_loss_of_every_disk_and_trains_each_row_once(tmp_path):
         run_command("log", "verify", cluster=cluster)
         assert replay_backup(url, tmp_path / "log") == export_state(cluster, tmp_path / "state")
     entries = LogReader.open_directory(tmp_path / "log").iterate_entries()
-    rows = [row for _, batch in entries for row in decode_batch(batch)["row"].tolist()]
+    rows = [row for _, batch in entries for row in decode_batch(bytes(batch))["row"].tolist()]
     assert rows == list(range(20 * ROWS_PER_BATCH))
 
 

@@ -28,8 +28,6 @@ from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.manifest_file import CopyRecord, encode_manifest
 from livestage.protocol.messages import Role
-from livestage.protocol.quorum import QUORUM_SIZE
-from livestage.protocol.revisions import apply_revision
 from livestage.protocol.text import format_names
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage import log_format
@@ -131,34 +129,34 @@ def _collect_reports(client: Client, backup: Backup, action: str, names: list[st
                 f"{name} has job_id {report.job_id!r}, but the backup has {backup.manifest.job_id!r}: "
                 "start the nodes from the directories that `livestage init` wrote for that job"
             )
-        if report.problem is not None:
-            raise ConflictError(
-                f"the restore is refused: {report.problem}, while {backup.describe()}. Continue from those "
-                "disks if you can; after an interrupted restore, run `livestage recover`. To give up their "
-                "data, stop those nodes, rename their data directories, and start them"
-            )
+    problem = next((report.problem for report in reports.values() if report.problem), None)
+    # A job that an interrupted restore has installed accepts batches, and only needs its stages.
+    is_installed = any(r.has_log for r in reports.values()) and not any(r.is_empty for r in reports.values())
+    tail, name = max((report.tail, name) for name, report in reports.items())
+    if problem is None and tail > backup.record.step + len(backup.queue) and not is_installed:
+        problem = f"{name}, or its metadata store, has batches up to {tail}"
+    if problem is not None:
+        raise ConflictError(
+            f"the restore is refused: {problem}, while {backup.describe()}. Continue from those disks if you "
+            "can. To give up their data, stop those nodes, rename their data directories, and start them"
+        )
     return reports
 
 
 def _wait_for_nodes(client: Client, backup: Backup) -> tuple[Reports, list[str]]:
-    """A worker that stays absent can be gone for good. If it returns with newer data, the job stops."""
+    """An absent worker can be gone for good, or wait for a leader to join. Newer data would stop the job."""
     state, start_time = backup.state, time.monotonic()
     members = {m.name for m in state.members if m.role is not Role.RELEASED} - {*state.settings.revoked}
-    needed_count = QUORUM_SIZE * apply_revision(backup.manifest, state.settings.revision).config.stage_count
     names = [endpoint.name for endpoint in client.session.discover_coordinators()]
     while True:
         reports = _collect_reports(client, backup, "check", names)
-        workers = {name for report in reports.values() for name in report.workers}
-        problem = None
-        if waiting := [name for name, report in reports.items() if not report.is_ready]:
-            problem = f"{format_names(waiting)} cannot read the metadata store. Start the etcd members"
-        elif len(workers) < needed_count:
-            problem = f"the coordinators hear {len(workers)} workers, and the job needs {needed_count}"
+        absent_workers = members.difference(*(report.workers for report in reports.values()))
+        waiting = [name for name, report in reports.items() if not report.is_ready]
         elapsed_s = time.monotonic() - start_time
-        if problem is None and (members <= workers or elapsed_s > TIMEOUTS.trend_s):
-            return reports, sorted(members - workers)
-        if problem is not None and elapsed_s > (client.timeout_s or TIMEOUTS.absence_s):
-            raise UnavailableError(f"the restore cannot start: {problem}")
+        if not waiting and (not absent_workers or elapsed_s > TIMEOUTS.trend_s):
+            return reports, sorted(absent_workers)
+        if waiting and elapsed_s > (client.timeout_s or TIMEOUTS.absence_s):
+            raise UnavailableError(f"{format_names(waiting)} cannot read the metadata store; start etcd")
         time.sleep(POLL_INTERVAL_S)
 
 

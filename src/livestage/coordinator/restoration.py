@@ -20,7 +20,7 @@ def assess_restore(context: Context, node: Node, values: dict[str, bytes]) -> Re
     is_restored = (
         copy.lineage.witness_key == lineage.witness_key
         and copy.contains(lineage.position)
-        and (state.head, state.tail) == (backup.head, backup.tail)
+        and state.head == backup.head
     )
 
     def is_covered(witness: Witness) -> bool:
@@ -60,6 +60,7 @@ def assess_restore(context: Context, node: Node, values: dict[str, bytes]) -> Re
         problem=problem,
         is_ready=node.election.has_read_store,
         is_empty=is_empty,
+        tail=state.tail,
         has_log=is_restored and node.log.last_step >= backup.head,
         term=node.election.term,
         workers=tuple(sorted(witnesses.keys() - {*context.peer_names})),

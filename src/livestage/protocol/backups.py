@@ -50,6 +50,7 @@ class RestoreReport(Struct, frozen=True, kw_only=True):
     """It has read the metadata store, without which `problem` is incomplete."""
     is_empty: bool
     """Its job has no batch."""
+    tail: int
     has_log: bool
     """Its log reaches the backup's last step."""
     term: int
