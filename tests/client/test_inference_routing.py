@@ -7,15 +7,18 @@ from functools import partial
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from livestage.client.inference import attempt, routing, sessions
 from livestage.client.inference.attempt import Attempt
 from livestage.client.inference.routing import MAX_RETAINED_COUNT
+from livestage.client.inference.sessions import AttemptError
 from livestage.protocol.inference import (
     ActivationRequest,
     ActivationResponse,
     InferenceCall,
     InferenceOptions,
+    join_payloads,
     split_payloads,
 )
 from livestage.protocol.messages import PinRelease, PinRequest, PinResponse
@@ -103,7 +106,8 @@ class Holder:
 class Fleet:
     """It is the client's API and environment. A step commits every `STEP_S`."""
 
-    def __init__(self, monkeypatch, stage_count=3, holder_count=3, seed=0):
+    def __init__(self, monkeypatch, stage_count=3, holder_count=3, seed=0, quorum_size=1):
+        self.quorum_size, self.hosts = quorum_size, {}
         self.loop, self.random = VirtualTimeLoop(), random.Random(seed)
         for module in (attempt, routing, sessions):
             monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=self.loop.time))
@@ -138,7 +142,7 @@ class Fleet:
     def run_batches(self, batch_count):
         """Assert that each batch has passed each stage once, at the reported step. Return the duration."""
         batches = [(StepSpec(index, b"", 1, 1), b"%d" % index) for index in range(batch_count)]
-        run = Attempt(self, self, self.names, 0, 300)
+        run = Attempt(self, self, self.names, self.hosts, self.quorum_size, 0, 300)
         with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
             results = runner.run(run.run_batches(0, InferenceOptions(), batches))
         suffix = b"".join(b" %d@%d" % (stage, run.step) for stage in range(len(self.names)))
@@ -154,10 +158,11 @@ def test_holders_get_batches_in_proportion_to_their_speed(monkeypatch):
     assert fleet.max_retained_count <= MAX_RETAINED_COUNT
 
 
-def test_holder_without_idle_time_delays_only_its_first_batches(monkeypatch):
-    fleet = Fleet(monkeypatch)
+@pytest.mark.parametrize("quorum_size", [1, 2])
+def test_holder_without_idle_time_delays_only_its_first_batches(monkeypatch, quorum_size):
+    fleet = Fleet(monkeypatch, quorum_size=quorum_size)
     fleet.holders["1-0"].pass_s = 200
-    assert fleet.run_batches(100) < 100 * PASS_S / 2 + 5
+    assert fleet.run_batches(100) < quorum_size * 100 * PASS_S / 2 + 5
 
 
 def test_long_passes_are_not_repeated(monkeypatch):
@@ -168,14 +173,16 @@ def test_long_passes_are_not_repeated(monkeypatch):
     assert sum(holder.pass_count for holder in fleet.holders.values()) == 3 * 7
 
 
-def test_holder_that_no_peer_reaches_is_dropped(monkeypatch):
-    fleet = Fleet(monkeypatch)
+@pytest.mark.parametrize("quorum_size", [1, 2])
+def test_holder_that_no_peer_reaches_is_dropped(monkeypatch, quorum_size):
+    fleet = Fleet(monkeypatch, quorum_size=quorum_size)
     fleet.is_lost = lambda sender, recipient, message: recipient == "0-1" and sender != CLIENT
-    assert fleet.run_batches(100) < 60
+    assert fleet.run_batches(100) < quorum_size * 60
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_lost_messages_and_crashes_change_no_result(monkeypatch, seed):
+@pytest.mark.parametrize("quorum_size", [1, 2])
+def test_lost_messages_and_crashes_change_no_result(monkeypatch, seed, quorum_size):
     def is_lost(sender, recipient, message):
         is_pass = getattr(message, "call", None) is InferenceCall.FORWARD
         is_transfer = isinstance(message, ActivationRequest | ActivationResponse)
@@ -183,18 +190,56 @@ def test_lost_messages_and_crashes_change_no_result(monkeypatch, seed):
             is_pass or is_transfer or fleet.holders["0-0"].pass_count > 3
         ) and fleet.random.random() < 0.02
 
-    holder_count = 1 + seed % 3
-    fleet = Fleet(monkeypatch, 1 + seed % 4, holder_count, seed)
+    crash_count = seed % 3
+    fleet = Fleet(monkeypatch, 1 + seed % 4, quorum_size + crash_count, seed, quorum_size)
     fleet.is_lost = is_lost
-    for name in (name for names in fleet.names for name in fleet.random.sample(names, holder_count - 1)):
+    for name in (name for names in fleet.names for name in fleet.random.sample(names, crash_count)):
         fleet.loop.call_later(fleet.random.uniform(0, 12), fleet.crashed.add, name)
     fleet.run_batches(100)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one holder of each stage computes a batch")
-def test_miscomputing_holder_changes_no_result(monkeypatch):
-    fleet = Fleet(monkeypatch)
-    holder = fleet.holders["1-0"]
+def corrupt_outputs(holder):
     compute_output = holder.forward
     holder.forward = lambda index, activation: compute_output(index, activation) + b" corrupt"
+
+
+@pytest.mark.parametrize("name", ["0-0", "1-0", "2-2"])
+def test_miscomputing_holder_changes_no_result(monkeypatch, name):
+    fleet = Fleet(monkeypatch, quorum_size=2)
+    corrupt_outputs(fleet.holders[name])
     fleet.run_batches(30)
+    assert 0 < fleet.holders[name].pass_count < 10
+
+
+def test_activations_that_change_after_their_digest_change_no_result(monkeypatch):
+    def send_corrupt_activations(recipient, message):
+        if isinstance(message, ActivationResponse):
+            message = replace(message, payload=memoryview(join_payloads([b"corrupt"])))
+        fleet.transmit("0-0", recipient, message)
+
+    fleet = Fleet(monkeypatch, holder_count=4, quorum_size=2)
+    fleet.holders["0-0"].send = send_corrupt_activations
+    fleet.run_batches(30)
+
+
+def test_holders_on_one_host_do_not_confirm_each_other(monkeypatch):
+    fleet = Fleet(monkeypatch, holder_count=4, quorum_size=2)
+    fleet.hosts = {"1-0": "faulty", "1-1": "faulty"}
+    for name in fleet.hosts:
+        corrupt_outputs(fleet.holders[name])
+    fleet.run_batches(30)
+
+
+def test_two_holders_that_disagree_give_no_result(monkeypatch):
+    fleet = Fleet(monkeypatch, holder_count=2, quorum_size=2)
+    corrupt_outputs(fleet.holders["1-0"])
+    with pytest.RaisesGroup(pytest.RaisesExc(AttemptError, match=r"\['1-0', '1-1'\] disagree")):
+        fleet.run_batches(1)
+
+
+def test_quorums_use_all_holders_and_cost_no_further_passes(monkeypatch):
+    fleet = Fleet(monkeypatch, holder_count=5, quorum_size=2)
+    fleet.holders["1-0"].pass_s = 4 * PASS_S
+    assert fleet.run_batches(340) < 1.15 * 2 * 340 * PASS_S / 4.25
+    assert sum(holder.pass_count for holder in fleet.holders.values()) == 2 * 3 * 340
+    assert fleet.max_retained_count <= MAX_RETAINED_COUNT

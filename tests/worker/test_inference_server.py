@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from livestage.protocol.digests import compute_digest
 from livestage.protocol.inference import (
     ActivationRequest,
     ActivationResponse,
@@ -117,7 +118,8 @@ def test_activations_come_from_the_named_source_and_stay_until_they_are_released
 
     ((peer, response),) = deliver_message("upstream", ActivationResponse(CLIENT, 3, INPUT))
     assert (peer, response.request_id, response.outcome) == (CLIENT, 3, InferenceOutcome.SUCCESS)
-    assert not response.payload
+    assert response.input_digest == compute_digest(INPUT)
+    assert response.payload == compute_digest(join_payloads([b"INPUT"]))
     assert deliver_message("upstream", ActivationResponse(CLIENT, 3, INPUT)) == []
 
     overtaken = InferenceRequest(2, InferenceCall.POLL, memoryview(b""))

@@ -2,6 +2,7 @@
 
 The client has a *session* on each holder that it uses, and directs every batch from stage to stage. A holder
 retains a batch's activations until the client no longer lists them, and the next holder fetches them.
+The client compares the digests of several holders' inputs and outputs.
 """
 
 import enum
@@ -83,9 +84,11 @@ class InferenceResponse(BulkMessage, frozen=True):
     outcome: InferenceOutcome
     error: str
     payload: memoryview
-    """The last stage's results, as `join_payloads` returns them."""
+    """The last stage's results, as `join_payloads` returns them, or the digest of another's activations."""
     active_ids: tuple[int, ...] = ()
     """The calls that are running, or that have their inputs and are queued."""
+    input_digest: bytes = b""
+    """Of the activations that a `FORWARD` call received."""
 
 
 class ActivationRequest(BulkMessage, frozen=True):

@@ -6,8 +6,9 @@ It only reads the worker's machine, and holds an image only while a pin keeps th
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from typing import Any, NamedTuple
 
-from livestage.protocol.digests import Buffer
+from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.environment import Environment, Lane, is_operator
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.executors import Installations, ModelError, SupervisedExecutor
@@ -64,16 +65,26 @@ class _Session:
         return (*running, *(key for key, call in self.waiting_calls.items() if call.activations is not None))
 
 
+class _BatchResult(NamedTuple):
+    input_digest: bytes
+    output_digest: bytes
+    output: bytes
+
+
 def _load_image(executor: SupervisedExecutor, image: StateImage) -> None:
     image.check_chunks()
     executor.load(image)
 
 
-def _run_batch(executor: SupervisedExecutor, spec: StepSpec, batch: Buffer, activations: Buffer) -> bytes:
+def _run_batch(
+    executor: SupervisedExecutor, spec: StepSpec, batch: Buffer, activations: Buffer
+) -> _BatchResult:
+    input_digest = compute_digest(activations) if activations else b""
     inputs = split_payloads(activations) if activations else None
     executor.begin_step(spec, batch)
     indices = range(spec.microbatch_count)
-    return join_payloads([executor.forward(index, inputs[index] if inputs else b"") for index in indices])
+    output = join_payloads([executor.forward(index, inputs[index] if inputs else b"") for index in indices])
+    return _BatchResult(input_digest, compute_digest(output), output)
 
 
 class InferenceServer:
@@ -182,7 +193,7 @@ class InferenceServer:
     def _start_call(self, session: _Session, call: _Call) -> None:
         request, executor = call.request, session.executor
         send_response = partial(self._send_response, session.peer, request)
-        run_call: Callable[[], Buffer | None]
+        run_call: Callable[[], _BatchResult | None]
         match request.call:
             case InferenceCall.OPEN:
                 run_call = executor.prepare
@@ -203,14 +214,15 @@ class InferenceServer:
                 send_response(InferenceOutcome.INTERRUPTED, f"step {request.version} is not loaded")
                 return
 
-        def handle_result(payload: Buffer | None) -> None:
+        def handle_result(result: _BatchResult | None) -> None:
             if request.call is InferenceCall.LOAD:
                 session.version = request.version
             session.batch_count += request.call is InferenceCall.FORWARD
-            if payload is not None and session.stage < self._stage_count - 1:
-                session.outputs[request.request_id], payload = payload, None
+            input_digest, output_digest, payload = result or (b"", b"", b"")
+            if result is not None and session.stage < self._stage_count - 1:
+                session.outputs[request.request_id], payload = payload, output_digest
             session.running_request = None
-            send_response(InferenceOutcome.SUCCESS, payload=payload or b"")
+            send_response(InferenceOutcome.SUCCESS, payload=payload, input_digest=input_digest)
             self._start_next_call(session)
 
         def handle_error(error: Exception) -> None:
@@ -234,9 +246,9 @@ class InferenceServer:
         outcome: InferenceOutcome,
         error: str = "",
         payload: Buffer = b"",
-        active_ids: tuple[int, ...] = (),
+        **fields: Any,
     ) -> None:
         response = InferenceResponse(
-            request.request_id, outcome, error[-MAX_TRACEBACK_LENGTH:], memoryview(payload), active_ids
+            request.request_id, outcome, error[-MAX_TRACEBACK_LENGTH:], memoryview(payload), **fields
         )
         self._environment.send(peer, response)

@@ -1,29 +1,29 @@
 """One attempt: it opens sessions, pins one step until each has copied its weights, and runs the batches.
 
-It continues while every stage has a session. All results are of that step.
+It continues while every stage has a quorum of sessions. All results are of that step.
 """
 
 import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from livestage.client.api_client import ApiClient
 from livestage.client.errors import UnavailableError
 from livestage.client.inference.routing import Stage, run_batch
 from livestage.client.inference.sessions import AttemptError, Session
-from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.inference import InferenceCall, InferenceOptions, InferenceResponse
 from livestage.protocol.messages import Message, PinRelease, PinRequest, PinResponse
+from livestage.protocol.quorum import Hosts
 from livestage.protocol.records import StepSpec
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.export import IDLE_HEAD_S, MAX_LEAD_STEPS
 from livestage.transport.environment import AsyncioEnvironment
 
 MAX_COMPLETE_PIN_ATTEMPTS = 8
-"""Afterwards a step suffices that one holder of each stage has pinned."""
+"""Afterwards a step suffices that a quorum of each stage has pinned."""
 
 
 class Attempt:
@@ -34,11 +34,15 @@ class Attempt:
         client: ApiClient,
         environment: AsyncioEnvironment,
         holders: Sequence[Sequence[str]],
+        hosts: Hosts,
+        quorum_size: int,
         head: int,
         timeout_s: float,
     ) -> None:
         self.step = self._head = head
-        self._stages = [Stage(environment, index, names) for index, names in enumerate(holders)]
+        self._stages = [
+            Stage(environment, index, names, hosts, quorum_size) for index, names in enumerate(holders)
+        ]
         self._sessions = {session.name: session for stage in self._stages for session in stage.sessions}
         self._client = client
         self._environment = environment
@@ -54,7 +58,7 @@ class Attempt:
 
     async def run_batches(
         self, revision_number: int, options: InferenceOptions, batches: Sequence[tuple[StepSpec, bytes]]
-    ) -> list[Buffer]:
+    ) -> list[bytes]:
         self._task = asyncio.current_task()
         async with asyncio.TaskGroup() as group:
             background = [group.create_task(self._poll_holders()), group.create_task(self._poll_status())]
@@ -82,8 +86,15 @@ class Attempt:
     def _list_live_sessions(self) -> list[Session]:
         return [session for session in self._sessions.values() if session.error is None]
 
+    def _list_stages_without_quorum(self, is_ready: Callable[[Session], bool]) -> list[int]:
+        return [
+            item.index
+            for item in self._stages
+            if not item.is_quorum(filter(is_ready, item.list_live_sessions()))
+        ]
+
     async def _open_sessions(self, revision_number: int, options: InferenceOptions) -> None:
-        """Once each stage has a session, the other holders get as long again. A late one misses the pin."""
+        """Once each stage has a quorum, the other holders get as long again. A late one misses the pin."""
         start_time, deadline = time.monotonic(), math.inf
         calls = [
             session.start_call(InferenceCall.OPEN, revision_number=revision_number, options=options)
@@ -96,8 +107,7 @@ class Attempt:
                 if isinstance(error := call.result.result(), LivestageError):
                     call.session.close(error)
                 call.session.is_open = True
-            stage_sessions = [stage.list_live_sessions() for stage in self._stages]
-            if all(any(session.is_open for session in sessions) for sessions in stage_sessions):
+            if not self._list_stages_without_quorum(lambda session: session.is_open):
                 deadline = min(deadline, now + max(TIMEOUTS.demotion_s, now - start_time))
         for call in calls:
             call.session.close(AttemptError(f"{call.description} is late"))
@@ -109,15 +119,16 @@ class Attempt:
         deadline, miss_count = time.monotonic() + self._timeout_s, 0
         while True:
             await asyncio.sleep(TIMEOUTS.tick_s)
-            offers = [[item.offered_step for item in stage.list_live_sessions()] for stage in self._stages]
-            misses = [[step is not None and step > self.step for step in steps] for steps in offers]
-            unpinned = [index for index, steps in enumerate(offers) if self.step not in steps]
-            is_missed = any(map(any if miss_count < MAX_COMPLETE_PIN_ATTEMPTS else all, misses))
+            unpinned = self._list_stages_without_quorum(lambda session: session.offered_step == self.step)
+            if miss_count < MAX_COMPLETE_PIN_ATTEMPTS:
+                is_missed = not all(map(self._can_pin_step, self._list_live_sessions()))
+            else:
+                is_missed = bool(self._list_stages_without_quorum(self._can_pin_step))
             if not is_missed and not unpinned:
                 return
             if time.monotonic() >= deadline:
                 raise UnavailableError(
-                    f"no holder of stages {unpinned} pinned step {self.step} within {self._timeout_s:g} s"
+                    f"no quorum of stages {unpinned} pinned step {self.step} within {self._timeout_s:g} s"
                 )
             await self._refresh_status()
             if is_missed:
@@ -125,6 +136,9 @@ class Attempt:
                 miss_count += 1
             elif self.step > self._head and time.monotonic() - self._head_time >= IDLE_HEAD_S:
                 self._choose_step(self._head)
+
+    def _can_pin_step(self, session: Session) -> bool:
+        return (session.offered_step or 0) <= self.step
 
     def _choose_step(self, step: int) -> None:
         self.step = step
@@ -143,7 +157,7 @@ class Attempt:
         """A holder that is behind joins once it has reached the step."""
         deadline = time.monotonic() + self._timeout_s
         while session.error is None and session.offered_step != self.step:
-            if (session.offered_step or 0) > self.step or time.monotonic() >= deadline:
+            if not self._can_pin_step(session) or time.monotonic() >= deadline:
                 session.close(AttemptError(f"{session.name} did not pin step {self.step}"))
             await asyncio.sleep(TIMEOUTS.tick_s)
         if session.error is not None:

@@ -15,7 +15,8 @@ from livestage.protocol.batches import encode_batch, validate_batch, view_payloa
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.inference import InferenceOptions, ResultKind, split_payloads
-from livestage.protocol.job import JobManifest
+from livestage.protocol.job import JobConfig, JobManifest
+from livestage.protocol.quorum import QUORUM_SIZE, SEPARATE_HOSTS, Hosts, get_servers
 from livestage.protocol.records import LossMode, StepPlan, StepSpec
 from livestage.protocol.schedule import limit_microbatch_count
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
@@ -55,7 +56,7 @@ def run_inference(
         if callable(batches):
             payloads = _encode_batches(batches(manifest))
         try:
-            return _run_attempt(client, manifest, payloads, options, timeout_s, failure_counts)
+            return _run_attempt(client, manifest, payloads, options, timeout_s, failure_counts, retry_count)
         except AttemptError as error:
             is_busy = isinstance(error, BusyError)
             if time.monotonic() >= busy_deadline if is_busy else retry_count == MAX_RETRY_COUNT:
@@ -98,6 +99,20 @@ def plan_batch(manifest: JobManifest, index: int, batch: bytes, options: Inferen
     return StepSpec(index, b"", row_count, plan)
 
 
+def get_quorum_size(job: JobConfig) -> int:
+    """Return on how many servers a training step computes each row."""
+    return job.computations_per_shard if job.max_shard_count > 1 else QUORUM_SIZE
+
+
+def _select_holders(ranked_names: list[str], hosts: Hosts, server_count: int) -> list[str]:
+    """Return the last ones, up to `server_count` servers."""
+    selected: list[str] = []
+    for name in reversed(ranked_names):
+        if len(get_servers(selected, hosts)) < server_count:
+            selected.append(name)
+    return selected[::-1]
+
+
 def _run_attempt(
     client: ApiClient,
     manifest: JobManifest,
@@ -105,19 +120,32 @@ def _run_attempt(
     options: InferenceOptions,
     timeout_s: float,
     failure_counts: Counter[str],
+    retry_count: int,
 ) -> InferenceResults:
-    """`failure_counts` has the number of attempts in which each holder's session failed."""
+    """`failure_counts` has the number of attempts in which each holder's session failed.
+
+    Each retry uses one more holder of each stage, which can decide between two that disagree.
+    """
     planned = [(plan_batch(manifest, index, batch, options), batch) for index, batch in enumerate(batches)]
     status = client.get_status()
-    if lost_stages := [stage.stage for stage in status.stages if not stage.holders]:
-        raise AttemptError(f"stages {lost_stages} have no live holder. Status: {status.summary}")
+    hosts = status.get_worker_hosts() if status.stages[0].needs_two_hosts else SEPARATE_HOSTS
+    quorum_size = get_quorum_size(manifest.config)
+    count = quorum_size * len(batches) + retry_count
     holders = [
-        sorted(names, key=failure_counts.__getitem__, reverse=True)[-len(batches) :]
+        _select_holders(sorted(names, key=failure_counts.__getitem__, reverse=True), hosts, count)
         for names in rank_export_sources(status)
     ]
+    if indices := [
+        index for index, names in enumerate(holders) if len(get_servers(names, hosts)) < quorum_size
+    ]:
+        raise AttemptError(
+            f"stages {indices} have no live holders on {quorum_size} servers. Status: {status.summary}"
+        )
     with Peer(client.config.tls, manifest.job_id) as peer:
         peer.update_addresses(status)
-        attempt = peer.call(lambda: Attempt(client, peer.environment, holders, status.head, timeout_s))
+        attempt = peer.call(
+            lambda: Attempt(client, peer.environment, holders, hosts, quorum_size, status.head, timeout_s)
+        )
         try:
             results = peer.run_coroutine(attempt.run_batches(manifest.revision or 0, options, planned))
         except ExceptionGroup as group:

@@ -44,6 +44,7 @@ class Call:
     input_deadline: float
     """Afterwards, a call that the holder does not list as active is lost."""
     result: "asyncio.Future[Buffer | LivestageError]"
+    input_digest: bytes = b""
 
 
 class Session:
@@ -104,6 +105,7 @@ class Session:
             )
             self.close(_ERROR_TYPES[response.outcome](f"{subject} failed: {response.error}"), call)
         elif call is not None:
+            call.input_digest = response.input_digest
             self._finish_call(call, response.payload)
         elif poll_time is not None:
             for call in list(self.calls.values()):
