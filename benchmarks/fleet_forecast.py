@@ -18,6 +18,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livestage.cli.options import create_client
+from livestage.client.inference import runner
 from livestage.forecasting.fleet_forecast import FleetForecaster
 from livestage.forecasting.series import Series
 from livestage.protocol.config_files import load_config
@@ -87,6 +88,9 @@ def main():
     parser.add_argument("--config", type=Path)
     parser.add_argument("--series", type=int, default=2500)
     parser.add_argument("--precisions", nargs="+", choices=("float32", "int8"), default=["int8"])
+    parser.add_argument(
+        "--quorum-sizes", nargs="+", type=int, default=[2], help="The servers that compute each batch."
+    )
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--idle-s", type=float, default=30, help="Of training alone, around each refresh.")
     parser.add_argument("--stages", type=int, default=2)
@@ -105,14 +109,17 @@ def main():
 
     with create_client(arguments.config) if arguments.config else run_local_job(arguments) as client:
         _, earlier = time_steps(client, lambda: time.sleep(arguments.idle_s))
-        for precision in arguments.precisions * arguments.rounds:
+        for _, precision, quorum_size in itertools.product(
+            range(arguments.rounds), arguments.precisions, arguments.quorum_sizes
+        ):
+            runner.get_quorum_size = lambda job, size=quorum_size: size
             forecaster = FleetForecaster(client, matmul_precision=precision, on_retry=print)
             duration_s, during = time_steps(client, lambda: forecaster.forecast_series(create_series))  # noqa: B023
             _, later = time_steps(client, lambda: time.sleep(arguments.idle_s))
             means_s = [statistics.fmean(item) for item in (earlier, during, later)]
             lost_s = sum(during) - len(during) * statistics.fmean(earlier + later)
             print(
-                f"{precision}: {duration_s:.1f} s; mean step before, during and after "
+                f"{precision} on {quorum_size}: {duration_s:.1f} s; mean step before, during and after "
                 f"{', '.join(f'{item:.2f}' for item in means_s)} s; "
                 f"longest {max(earlier + later):.2f} s alone, "
                 f"{max(during):.2f} s during; lost {lost_s:.1f} s, {lost_s / PERIOD_S:.1%} of {PERIOD_S} s",

@@ -200,6 +200,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.worker }} detected corrupt data. Check its disk and memory."
+      # It needs `livestage validate --follow`. The last result of a command that has ended counts for a day.
+      - alert: LivestageForecastWorseThanNaive
+        expr: |
+          avg by (job, name) (avg_over_time(livestage_validation_metric{metric="mae"}[3h]))
+          > avg by (job, name) (avg_over_time(livestage_validation_metric{metric="seasonal_mae"}[3h]))
+          and time() - max by (job, name) (max_over_time(livestage_validation_timestamp_seconds[3h])) < 86400
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "On {{ $labels.name }}, the model is worse than the seasonal naive forecast. Check the feed."
       # Conditions that alternate never last long enough for their own alerts.
       - alert: LivestageUnhealthy
         expr: |

@@ -44,6 +44,29 @@ class Server:
         self._process.wait()
 
 
+def import_samples(directory, text):
+    """A running server reads them after its next start."""
+    (directory / "samples.txt").write_text(text)
+    command = ["promtool", "tsdb", "create-blocks-from", "openmetrics", "samples.txt", "data"]
+    subprocess.run(command, cwd=directory, check=True, capture_output=True)
+
+
+@contextlib.contextmanager
+def run_prometheus(directory, samples):
+    (port,) = find_free_ports(1)
+    import_samples(directory, samples)
+    (directory / "prometheus.yml").touch()
+    options = ["--config.file=prometheus.yml", "--storage.tsdb.path=data"]
+    command = ["prometheus", *options, f"--web.listen-address=127.0.0.1:{port}"]
+    server = Server(command, f"http://127.0.0.1:{port}/-/ready", directory)
+    server.url, server.directory = f"prometheus+http://127.0.0.1:{port}", directory
+    try:
+        server.start_process()
+        yield server
+    finally:
+        server.kill_process()
+
+
 class Broker:
     """librdkafka's mock."""
 

@@ -10,12 +10,7 @@ import numpy as np
 from torch import nn
 
 from livestage.compute.model import split_sequential
-from livestage.feed.files.csv_input import ReadOptions
-from livestage.feed.files.identity import FileIndex
-from livestage.feed.files.opening import create_source
-from livestage.feed.notices import Notices
-from livestage.forecasting.live_series import LiveSeries
-from livestage.forecasting.proposal import propose_series
+from livestage.forecasting.live_series import follow_series
 from livestage.forecasting.window_model import WindowModel
 
 INTERVAL_S = 600
@@ -46,11 +41,9 @@ def append_rows(path, names, slots, end_time):
         file.write("".join(lines))
 
 
-def follow_source(path, schema, options):
+def follow_source(path, schema, options, **keywords):
     """Return a context manager. A thread that outlives its test runs the actions of `run_between_scans`."""
-    reading = ReadOptions(propose_series, should_follow=True, is_stream=True)
-    source = create_source(path, schema, Notices(), reading, FileIndex())
-    return contextlib.closing(LiveSeries(source, Notices(), options))
+    return contextlib.closing(follow_series(path, schema, options, **keywords))
 
 
 def wait_until(condition):

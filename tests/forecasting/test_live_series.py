@@ -105,7 +105,7 @@ def test_output_file_becomes_stale_while_refreshes_fail(tmp_path, monkeypatch, f
     refresh = Refresh(7, END_TIME, [create_forecast("a", END_TIME)], ["series", "time", "value"])
     forecast_series = Mock(side_effect=[refresh, LivestageError("the job is halted")])
     append_rows(data := tmp_path / "rows.csv", ["cell1"], range(40), END_TIME)
-    monkeypatch.setattr(live_series, "LiveSeries", lambda *_: follow_file(data))
+    monkeypatch.setattr(live_series, "follow_series", lambda *_: follow_file(data))
     monkeypatch.setattr(command, "time", clock)
     monkeypatch.setattr(command, "run_periodically", run_periodically := Mock())
     forecaster = SimpleNamespace(options=OPTIONS, forecast_series=forecast_series)

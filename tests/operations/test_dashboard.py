@@ -115,6 +115,11 @@ def test_page_follows_a_migration_a_halt_and_the_loss_of_the_leader(tmp_path):
         assert get_texts(browser, "#loss-chart .axis-y span:last-child") == ["80"]
         browser.find_element("css selector", "option[data-key=accuracy]").click()
         wait_for_text(browser, "#metric-chart .dot", "june, step 2: 0.2000")
+        metrics = {"mae": 1.0, "seasonal_mae": 3.0}
+        client.store_validation(
+            ValidationResult(name="live", step=5, loss=1.0, metrics=metrics, row_count=1, unix_time=0)
+        )
+        wait_for_text(browser, "#loss-chart .dot", "live (seasonal naive), step 5: 3.000")
 
         (spare,) = get_texts(browser, "#unassigned .spare")
         client.drain_worker(status.stages[1].holders[0])

@@ -187,6 +187,7 @@ def test_each_lasting_condition_fires_an_alert_of_its_severity(tmp_path):
 def test_every_alert_fires_although_every_eighth_scrape_finds_no_leader(tmp_path):
     gauges = {f'livestage_condition{{kind="{case[1]}",severity="{case[2]}"}}': 1 for case in CASES}
     gauges |= {'livestage_halt{reason="stage_lost"}': 1, "livestage_healthy": 0, "livestage_is_leader": 1}
+    gauges |= create_accuracy_gauges(mae=2, unix_time=0)
     series = {name: " ".join([f"{value}x6 stale"] * 20) for name, value in gauges.items()}
     series['up{job="livestage"}'] = "0x160"
     series["livestage_non_finite_steps_total"] = series["livestage_worker_corruptions_total"] = "0+1x160"
@@ -224,6 +225,31 @@ def test_alert_fires_for_each_scrape_job_whose_coordinators_are_all_down(tmp_pat
         "expr": 'max by (job) (ALERTS{alertname="LivestageNoLeader",alertstate="firing"})',
         "eval_time": "60m",
         "exp_samples": [{"labels": f'{{job="{job}"}}', "value": 1} for job in ("alarms", "livestage-2")],
+    }
+    run_promtool(tmp_path, [{"interval": "1m", "input_series": series, "promql_expr_test": [query]}])
+
+
+def create_accuracy_gauges(mae, unix_time):
+    return {
+        'livestage_validation_metric{name="live",metric="mae"}': mae,
+        'livestage_validation_metric{name="live",metric="seasonal_mae"}': 1,
+        'livestage_validation_timestamp_seconds{name="live"}': unix_time,
+    }
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
+@pytest.mark.parametrize(
+    ("mae", "unix_time", "is_firing"), [(2, 0, True), (0.9, 0, False), (2, -86400, False)]
+)
+def test_alert_fires_while_recent_forecasts_are_worse_than_the_naive_ones(
+    tmp_path, mae, unix_time, is_firing
+):
+    gauges = create_accuracy_gauges(mae, unix_time)
+    series = [{"series": name, "values": f"{value}+0x60"} for name, value in gauges.items()]
+    query = {
+        "expr": 'max(ALERTS{alertname="LivestageForecastWorseThanNaive",alertstate="firing"})',
+        "eval_time": "45m",
+        "exp_samples": [{"labels": "{}", "value": 1}] * is_firing,
     }
     run_promtool(tmp_path, [{"interval": "1m", "input_series": series, "promql_expr_test": [query]}])
 

@@ -234,3 +234,4 @@ def test_demo_migrates_survives_a_crash_and_matches_its_replay():
     result = run_command("demo", timeout_s=SCENARIO_TIMEOUT_S)
     for text in ("leave server-", "release server-", "kill server-", "start server-", "byte for byte"):
         assert text in result.stdout
+    assert "The fleet has forecast 24 series at step" in result.stdout

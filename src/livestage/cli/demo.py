@@ -20,7 +20,7 @@ def run_demo(
         Path | None, typer.Option(help="Keep the report, the log and the weights here.")
     ] = None,
 ) -> None:
-    """Train the forecaster through a reclaim, a crash and a return, then replay the log and compare."""
+    """Train the forecaster through a reclaim, a crash and a return, then forecast, replay and compare."""
     from livestage.testbed.namespaces import isolate_process
     from livestage.testbed.network import find_network_problem
     from livestage.testbed.scenarios.demo import DEMO_SCENARIO, INTRODUCTION
@@ -32,8 +32,9 @@ def run_demo(
     else:
         print(f"Running on loopback under the workers' own 10 Mbit/s bandwidth cap ({problem}).\n")
 
+    from livestage.testbed.scenarios.demo_runner import DemoRunner
     from livestage.testbed.scenarios.progress import ProgressDisplay, format_summary
-    from livestage.testbed.scenarios.runner import RunOptions, ScenarioRunner
+    from livestage.testbed.scenarios.runner import RunOptions
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:
@@ -42,7 +43,7 @@ def run_demo(
         options = RunOptions(
             output_directory=directory, data_path=data, store="sqlite", is_loopback=problem is not None
         )
-        report = ScenarioRunner(DEMO_SCENARIO, options, display.print_message, display.show_progress).run()
+        report = DemoRunner(DEMO_SCENARIO, options, display.print_message, display.show_progress).run()
     print(f"\n{format_summary(report)}")
     if output is not None:
         print(f"  report         {output / 'report.html'}")

@@ -7,18 +7,17 @@ import os
 import shutil
 import sys
 import time
-from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from livestage.cli.csv_options import DEFAULT_SCHEMA, add_csv_options
-from livestage.cli.options import ConfigOption, WindowJobOption, create_client
+from livestage.cli.options import ConfigOption, WindowJobOption, create_client, require_option
 from livestage.cli.output import escape_text
 from livestage.cli.repetition import run_periodically
 from livestage.feed.locations import SOURCE_HELP, Location, parse_location
-from livestage.feed.notices import Notices, print_notice
+from livestage.feed.notices import print_notice
 from livestage.feed.schema import Schema
 from livestage.protocol.errors import InvalidInputError, LivestageError
 
@@ -93,15 +92,15 @@ def write_forecast(
     from livestage.feed.files.opening import check_path
 
     tls_options = {"--tls-certificate": tls_certificate, "--tls-key": tls_key}
-    _require_option("a snapshot", snapshot is not None, {"--job": job})
-    _require_option("the running job, and so no snapshot", snapshot is None, {"--follow": follow or None})
-    _require_option(
+    require_option("a snapshot", snapshot is not None, {"--job": job})
+    require_option("the running job, and so no snapshot", snapshot is None, {"--follow": follow or None})
+    require_option(
         "--follow", follow, {"--every": every_s, "--stale-after": stale_after_s, "--listen": listen}
     )
-    _require_option("--output or --listen", bool(output or listen), {"--follow": follow or None})
+    require_option("--output or --listen", bool(output or listen), {"--follow": follow or None})
     tls_options["--tls-client-authority"] = tls_client_authority
-    _require_option("--listen", listen is not None, tls_options)
-    _require_option("--tls-certificate and --tls-key", bool(tls_certificate and tls_key), tls_options)
+    require_option("--listen", listen is not None, tls_options)
+    require_option("--tls-certificate and --tls-key", bool(tls_certificate and tls_key), tls_options)
     check_path(data := parse_location(source))
     if output is not None:
         _check_output(output, data, follow)
@@ -129,19 +128,13 @@ def write_forecast(
             timeout_s=timeout_s,
             on_retry=lambda cause: print_notice(f"repeating the refresh: {escape_text(cause)}"),
         )
-        stated_schema = state_known_columns(stated_schema, forecaster.options)
         if follow:
             every_s = every_s or DEFAULT_EVERY_S
             _follow_source(forecaster, data, stated_schema, output, server, every_s, stale_after_s)
         else:
-            collector = load_collector(data, stated_schema)
+            collector = load_collector(data, state_known_columns(stated_schema, forecaster.options))
             refresh = functools.partial(forecaster.forecast_series, lambda _: collector.iterate_series())
             run_periodically(lambda: _write_output(output, _format_refresh(refresh())), None)
-
-
-def _require_option(requirement: str, is_met: bool, options: Mapping[str, object]) -> None:
-    if not is_met and (names := [name for name, value in options.items() if value is not None]):
-        raise InvalidInputError(f"{names[0]} needs {requirement}")
 
 
 def _check_output(output: Path, data: Location, follow: bool) -> None:
@@ -177,18 +170,11 @@ def _follow_source(
     every_s: float,
     stale_after_s: float | None,
 ) -> None:
-    from livestage.feed.files.csv_input import ReadOptions
-    from livestage.feed.files.identity import FileIndex
-    from livestage.feed.files.opening import create_source
     from livestage.forecasting.forecast import MissingKnownValuesError
     from livestage.forecasting.forecast_server import PublishedRefresh
-    from livestage.forecasting.live_series import LiveSeries, StalenessTracker
-    from livestage.forecasting.proposal import propose_series
+    from livestage.forecasting.live_series import StalenessTracker, follow_series
 
-    notices, options = Notices(), ReadOptions(propose_series, should_follow=True, is_stream=True)
-    series = LiveSeries(
-        create_source(data, schema, notices, options, FileIndex()), notices, forecaster.options
-    )
+    series = follow_series(data, schema, forecaster.options)
     tracker = StalenessTracker(every_s, stale_after_s)
     published: PublishedRefresh | None = None
 

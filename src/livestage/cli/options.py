@@ -2,6 +2,7 @@
 
 import enum
 import re
+from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -72,3 +73,8 @@ def create_client(path: Path | None, timeout_s: float | None = 30.0) -> "Client"
     from livestage.client import Client
 
     return Client(load_client_config(path), timeout_s)
+
+
+def require_option(requirement: str, is_met: bool, options: Mapping[str, object]) -> None:
+    if not is_met and (names := [name for name, value in options.items() if value is not None]):
+        raise InvalidInputError(f"{names[0]} needs {requirement}")

@@ -1,7 +1,6 @@
 """Validates one committed step on the fleet, and stores the result."""
 
 import math
-import re
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -10,10 +9,8 @@ import msgspec
 
 from livestage.client.api_client import ApiClient
 from livestage.client.inference.runner import DEFAULT_TIMEOUT_S, BatchSupplier, run_inference
-from livestage.protocol.api import PRODUCER_PATTERN
-from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.inference import InferenceOptions, ResultKind
-from livestage.protocol.validation import LOSS_NAME, MetricSums, ValidationResult
+from livestage.protocol.validation import LOSS_NAME, MetricSums, ValidationResult, check_curve_name
 
 
 def validate_model(
@@ -25,8 +22,7 @@ def validate_model(
     on_retry: Callable[[str], None] = lambda cause: None,
 ) -> ValidationResult:
     """`run_inference` documents `batches` and `timeout_s`."""
-    if not re.fullmatch(PRODUCER_PATTERN, name):
-        raise InvalidInputError(f"name = {name!r}: expected a match of {PRODUCER_PATTERN}")
+    check_curve_name(name)
     results = run_inference(client, batches, InferenceOptions(ResultKind.METRICS), timeout_s, on_retry)
     fractions: dict[str, list[tuple[float, float]]] = defaultdict(list)
     for payload in (payload for payloads in results.payloads for payload in payloads):

@@ -76,6 +76,14 @@ def widen_quantiles(
     return np.asarray(np.maximum(widened, compute_lower_bounds(history)[..., None]))
 
 
+def score_quantiles(errors: FloatArray, quantiles: Sequence[float]) -> dict[str, FloatArray]:
+    """Return each target's `pinball` and `coverage`. `errors` is target - quantile: [targets, quantiles]."""
+    scores = {"pinball": (errors * (np.array(quantiles) - (errors < 0))).mean(axis=1)} if quantiles else {}
+    if len(quantiles) > 1:
+        scores["coverage"] = ((errors[:, 0] >= 0) & (errors[:, -1] <= 0)).astype(np.float64)
+    return scores
+
+
 def _compute_margins(misses: FloatArray, coverage: float) -> FloatArray:
     """Return the smallest margin of each row that covers that share of its misses. NaN is sorted last."""
     indices = np.ceil(coverage * np.count_nonzero(~np.isnan(misses), axis=1) - 1e-9).astype(np.int64) - 1

@@ -2,7 +2,7 @@
 
 import gc
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -57,12 +57,12 @@ class SeriesCollector:
         self._store_pending()
         return bool(self._dataset.trainable_indices)
 
-    def iterate_series(self, retained_slot_count: int | None = None) -> Iterator[Series]:
+    def iterate_series(self, count_retained_slots: Callable[[Series], int] | None = None) -> Iterator[Series]:
         """See `SeriesDataset.iterate_series`."""
         self._store_pending()
         while self._gap_rows:
             self._dataset.add_gaps(self._gap_rows.pop())
-        return self._dataset.iterate_series(self._source.name, retained_slot_count)
+        return self._dataset.iterate_series(self._source.name, count_retained_slots)
 
     def _store_pending(self) -> None:
         pending, self._pending, self._pending_count = self._pending, [], 0

@@ -2,7 +2,7 @@
 
 import bisect
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 
 import msgspec
@@ -213,8 +213,10 @@ class SeriesDataset:
         for items in self.index.iterate_gaps(rows, self.schema):
             self._gaps.add_observations(items)
 
-    def iterate_series(self, source_name: str, retained_slot_count: int | None = None) -> Iterator[Series]:
-        """Yield the usable series. Each then discards the observations before its `retained_slot_count`."""
+    def iterate_series(
+        self, source_name: str, count_retained_slots: Callable[[Series], int] | None = None
+    ) -> Iterator[Series]:
+        """Yield the usable series. Each then discards the observations before its retained slots."""
         self.check_trainable(source_name)
         self.report_unused_data()
         self._gaps.reserve_series(len(self.index.encoded_keys))
@@ -234,8 +236,8 @@ class SeriesDataset:
                 series = self._add_trailing_slots(series_index, series, end_time)
             if series.axis.trailing_slot_count:
                 gap_names.append(series.name)
-            if retained_slot_count is not None and series.slot_count > MAX_EXCESS_RATIO * retained_slot_count:
-                self._discard_old_observations(series_index, retained_slot_count)
+            if count_retained_slots and series.slot_count > MAX_EXCESS_RATIO * count_retained_slots(series):
+                self._discard_old_observations(series_index, count_retained_slots(series))
             yield series
         self._notices.report_names("series that have no usable value", empty_names)
         self._notices.report_names("series whose last rows have no value", gap_names)

@@ -120,14 +120,21 @@ def iterate_batches(
 
     The data is read and checked by this call, not by the first iteration.
     """
+    return iterate_series_batches(job, load_job_series(job, data_path, seed, schema_path), seed)
+
+
+def load_job_series(
+    job: JobConfig, data_path: Path | None, seed: int, schema_path: Path | None = None
+) -> list[Series]:
+    """Without `data_path`, they are synthetic."""
     if data_path is None:
-        return iterate_series_batches(job, generate_traffic(seed), seed)
+        return generate_traffic(seed)
     from livestage.forecasting.dataset import load_series
 
     schema = state_known_columns(
         load_schema(schema_path) if schema_path else Schema(), load_forecaster_options(job)
     )
-    return iterate_series_batches(job, load_series(Path(data_path), schema), seed)
+    return load_series(Path(data_path), schema)
 
 
 def iterate_series_batches(

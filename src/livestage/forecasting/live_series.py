@@ -5,14 +5,20 @@ import threading
 import time
 from collections.abc import Iterator
 
+from livestage.feed.files.csv_input import ReadOptions
+from livestage.feed.files.identity import FileIndex
+from livestage.feed.files.opening import create_source
+from livestage.feed.locations import Location
 from livestage.feed.notices import Notices
+from livestage.feed.schema import Schema
 from livestage.feed.source import Position, Source
 from livestage.forecasting.batcher import MAX_RETAINED_OBSERVATIONS, check_known_columns
 from livestage.forecasting.calibration import count_history_slots
 from livestage.forecasting.collector import SeriesCollector
 from livestage.forecasting.forecast import SeriesForecast
+from livestage.forecasting.proposal import propose_series
 from livestage.forecasting.series import Series
-from livestage.forecasting.windows import AnyWindowOptions
+from livestage.forecasting.windows import AnyWindowOptions, state_known_columns
 from livestage.protocol.errors import InvalidInputError, LivestageError
 
 RETAINED_CONTEXT_COUNT = 2
@@ -24,14 +30,19 @@ STALE_REFRESH_COUNT = 2
 
 
 class LiveSeries:
-    def __init__(self, source: Source, notices: Notices, options: AnyWindowOptions) -> None:
+    def __init__(
+        self, source: Source, notices: Notices, options: AnyWindowOptions, retains_season: bool = False
+    ) -> None:
+        self._retains_season = retains_season
         self._source = source
         self._slot_count = RETAINED_CONTEXT_COUNT * count_history_slots(options)
         self._collector = SeriesCollector(
             source, notices, max(MAX_RETAINED_OBSERVATIONS, self._slot_count), count_history_slots(options)
         )
         self._lock = threading.Lock()
-        self._caught_up = threading.Event()
+        self._scan_ended = threading.Condition()
+        self._scan_count = 0.0
+        """How often the source has had no further rows. It is infinite once reading has ended."""
         self._error: Exception | None = None
         self._is_closed = False
         self._options = options
@@ -45,7 +56,7 @@ class LiveSeries:
 
     def iterate_series(self, options: AnyWindowOptions) -> Iterator[Series]:
         """The first call waits for the source's existing rows. Reading pauses during the iteration."""
-        self._caught_up.wait()
+        self._wait_for_scan_count(1)
         if self._error is not None:
             raise InvalidInputError(str(self._error)) from self._error
         if (slot_count := count_history_slots(options)) > self._slot_count:
@@ -57,7 +68,23 @@ class LiveSeries:
         with self._lock:
             if not self._collector.has_trainable_series():
                 raise LivestageError(f"{self._source.name} has no series that is long enough yet")
-            yield from self._collector.iterate_series(self._slot_count)
+            yield from self._collector.iterate_series(self._count_retained_slots)
+
+    def wait_for_scan(self) -> None:
+        """Return once the rows that the source has now are read. The current scan may have missed some."""
+        self._wait_for_scan_count(self._scan_count + 2)
+
+    def _wait_for_scan_count(self, count: float) -> None:
+        with self._scan_ended:
+            self._scan_ended.wait_for(lambda: self._scan_count >= count)
+
+    def _add_scans(self, count: float) -> None:
+        with self._scan_ended:
+            self._scan_count += count
+            self._scan_ended.notify_all()
+
+    def _count_retained_slots(self, series: Series) -> int:
+        return max(self._slot_count, series.count_season_slots() if self._retains_season else 0)
 
     def _read_source(self) -> None:
         positions: dict[str, Position] = {}
@@ -67,7 +94,7 @@ class LiveSeries:
                 if self._is_closed:
                     return
                 if chunk is None:
-                    self._caught_up.set()
+                    self._add_scans(1)
                     continue
                 positions[chunk.partition] = chunk.get_position()
                 with self._lock:
@@ -75,7 +102,15 @@ class LiveSeries:
         except Exception as error:
             self._error = error
         finally:
-            self._caught_up.set()
+            self._add_scans(math.inf)
+
+
+def follow_series(
+    location: Location, schema: Schema, options: AnyWindowOptions, retains_season: bool = False
+) -> LiveSeries:
+    notices, reading = Notices(), ReadOptions(propose_series, should_follow=True, is_stream=True)
+    source = create_source(location, state_known_columns(schema, options), notices, reading, FileIndex())
+    return LiveSeries(source, notices, options, retains_season)
 
 
 class StalenessTracker:

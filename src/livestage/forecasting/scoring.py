@@ -12,9 +12,8 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
-from livestage.forecasting.calibration import read_backtests, widen_quantiles
+from livestage.forecasting.calibration import read_backtests, score_quantiles, widen_quantiles
 from livestage.forecasting.evaluation import Forecaster
-from livestage.forecasting.planning_options import Planning
 from livestage.forecasting.series import FloatArray, IndexArray, Series
 from livestage.forecasting.time_scales import SECONDS_PER_DAY
 from livestage.forecasting.windows import (
@@ -152,23 +151,14 @@ def _score_series(
         for name, forecast in forecasts.items():
             sums[name] += np.abs(forecast - targets)[is_scored].sum() / deviation
         errors = (targets[..., None] - quantiles)[is_scored] / deviation
-        for name, value in _sum_quantile_scores(errors, planning).items():
-            sums[name] += value
+        for name, values in score_quantiles(errors, planning.quantiles).items():
+            sums[name] += values.sum()
+        if planning.quantiles:
+            sums["shares_below"] += (errors <= 0).sum(axis=0)
         target_count += int(is_scored.sum())
     if not target_count:
         return None
     return Score(series.name, **{name: (value / target_count).tolist() for name, value in sums.items()})
-
-
-def _sum_quantile_scores(errors: FloatArray, planning: Planning) -> dict[str, Any]:
-    """`errors` is target - quantile, of shape [targets, quantiles]."""
-    if not planning.quantiles:
-        return {}
-    losses = errors * (np.array(planning.quantiles) - (errors < 0))
-    sums = {"pinball": losses.mean(axis=1).sum(), "shares_below": (errors <= 0).sum(axis=0)}
-    if len(planning.quantiles) > 1:
-        sums["coverage"] = ((errors[:, 0] >= 0) & (errors[:, -1] <= 0)).sum(dtype=np.float64)
-    return sums
 
 
 def _list_seasonal_lags(series: Series, split_slot: int, horizon: int) -> dict[str, int]:

@@ -20,6 +20,7 @@ MAX_REPEATED_POLL_INTERVAL_S = 23 * 3600
 """With a longer period, groups of rows are more likely the busy hours of each day than repeats of a poll."""
 MAX_CACHED_GRIDS = 4
 MAX_SLOT = 2**53
+SEASONS_S = (86_400, 7 * 86_400)
 MIN_CONFLICT_COUNT = 8
 COUNTER_ROLES = (Role.COUNTER, Role.COUNTER32)
 
@@ -97,7 +98,16 @@ class Series:
         return replace(self, slots=self.slots[:count], values=self.values[:count])
 
     def apply_log_scale(self) -> "Series":
-        return replace(self, values=np.sign(self.values) * np.log1p(np.abs(self.values)))
+        return replace(self, values=compute_log_scale(self.values))
+
+    def count_season_slots(self) -> int:
+        """The season is a day, or a week for daily values. With a longer interval or none, it is one slot."""
+        counts = [round(season_s / self.interval_s) for season_s in SEASONS_S] if self.interval_s else []
+        return next((count for count in counts if count > 1), 1)
+
+
+def compute_log_scale(values: FloatArray) -> FloatArray:
+    return np.asarray(np.sign(values) * np.log1p(np.abs(values)))
 
 
 class Grid(NamedTuple):

@@ -85,6 +85,8 @@ class _StatusCollector(Collector):
 def _collect_validation_metrics(results: Sequence[ValidationResult]) -> Iterator[Metric]:
     steps = {result.name: result.step for result in results}
     yield _create_labelled_gauge("validation_step", "The step of the latest validation.", "name", steps)
+    times = {result.name: result.unix_time for result in results}
+    yield _create_labelled_gauge("validation_timestamp_seconds", "When it ended.", "name", times)
     losses = {result.name: math.nan if result.loss is None else result.loss for result in results}
     yield _create_labelled_gauge("validation_loss", "Loss of the latest validation.", "name", losses)
     family = GaugeMetricFamily(

@@ -138,8 +138,15 @@ function computeReadShare(curve) {
   return curve.reduce((sum, point) => sum + point.step_count, 0) / stepCount;
 }
 
+// The seasonal naive forecast of `validate --follow` is a curve of its own.
+function addBaselines(results) {
+  return results.concat(results.filter(({ metrics }) => "seasonal_mae" in metrics).map(({ name, step, metrics }) => (
+    { name: `${name} (seasonal naive)`, step, loss: metrics.seasonal_mae, metrics: { mae: metrics.seasonal_mae } })));
+}
+
 export function renderCharts(curve, isLogarithmic, validations = [], firstStep = 0) {
-  const groups = [...Map.groupBy(validations.toSorted((a, b) => a.step - b.step), ({ name }) => name).values()];
+  const sorted = addBaselines(validations).toSorted((a, b) => a.step - b.step);
+  const groups = [...Map.groupBy(sorted, ({ name }) => name).values()];
   const dataSets = groups.map((results) => results.filter(({ step }) => step >= firstStep));
   drawLoss(curve, isLogarithmic, dataSets);
   drawMetrics(dataSets, groups.map((results) => results.at(-1)));

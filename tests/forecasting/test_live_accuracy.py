@@ -1,0 +1,129 @@
+"""`validate --follow`: which values are scored against which forecasts, with a fake fleet."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+from livestage.feed.schema import Schema
+from livestage.forecasting.fleet_forecast import FleetForecaster
+from livestage.forecasting.jobs import create_forecaster_job
+from livestage.forecasting.live_accuracy import MAX_PENDING_COUNT, AccuracyTracker
+from livestage.forecasting.planning_options import load_forecaster_options
+from livestage.forecasting.windows import get_planning
+from tests.commands import run_command
+from tests.forecasting.serving import follow_source
+
+SEASON = 24
+NORMALIZED_FORECAST = 0.5
+
+
+def compute_values(slots):
+    """Hourly. Each day repeats the one before, 3 higher."""
+    return 100.0 + 10 * (slots % 4) + 3 * (slots // SEASON) + 7 * (slots % SEASON == 5)
+
+
+class Fleet(FleetForecaster):
+    """It is its own client. Each call has the next step, and runs `on_predict` before it returns."""
+
+    def __init__(self, path, **options):
+        job = create_forecaster_job(1, 2, patch_count=2, patch_length=4, **options)
+        self.options, self._client, self._predict_options = load_forecaster_options(job), self, {}
+        self._follow_update = lambda manifest: False
+        self.path, self.slot_count, self.step, self.on_predict = path, 0, 0, lambda: None
+        path.write_text("time,load\n")
+
+    def append_values(self, count):
+        slots = np.arange(self.slot_count, self.slot_count + count)
+        with self.path.open("a") as file:
+            file.writelines(f"{1_700_000_000 + 3600 * slot},{compute_values(slot)}\n" for slot in slots)
+        self.slot_count += count
+
+    def predict(self, build_batches, result_kind):
+        levels = (
+            [-100, NORMALIZED_FORECAST, 100] if get_planning(self.options).levels else NORMALIZED_FORECAST
+        )
+        outputs = [
+            np.full((len(batch["history"]), self.options.horizon, *np.shape(levels)), levels)
+            for batch in build_batches(None)
+        ]
+        self.step += 1
+        self.on_predict()
+        return outputs, self.step
+
+
+@pytest.fixture
+def start_tracker(tmp_path):
+    def start(slot_count, **options):
+        (fleet := Fleet(tmp_path / "load.csv", **options)).append_values(slot_count)
+        series = stack.enter_context(follow_source(fleet.path, Schema(), fleet.options, retains_season=True))
+        series._source.poll_interval_s = 0.01
+        tracker = AccuracyTracker(fleet, series, "live")
+        assert tracker.score_new_values() is None
+
+        def score_values(count):
+            fleet.append_values(count)
+            series.wait_for_scan()
+            return tracker.score_new_values()
+
+        return fleet, score_values
+
+    with contextlib.ExitStack() as stack:
+        yield start
+
+
+def compute_expected_errors(first_target, slots, scale_values=np.asarray):
+    history = scale_values(compute_values(np.arange(first_target - 8, first_target)))
+    scale, targets = np.abs(history - history.mean()).mean(), scale_values(compute_values(slots))
+    season_counts = (slots - first_target) // SEASON + 1
+    forecasts = {
+        "mae": history[-1] + NORMALIZED_FORECAST * scale,
+        "seasonal_mae": scale_values(compute_values(slots - SEASON * season_counts)),
+        "last_value_mae": history[-1],
+    }
+    return {name: np.abs(targets - forecast) / scale for name, forecast in forecasts.items()}
+
+
+def assert_has_errors(result, *parts):
+    expected = {name: np.concatenate([part[name] for part in parts]).mean() for name in parts[0]}
+    expected["relative_mae"] = expected["mae"] / expected["seasonal_mae"]
+    assert result.metrics == pytest.approx(expected) and result.loss == result.metrics["mae"]
+
+
+@pytest.mark.parametrize("log_scale", [False, True])
+def test_each_new_value_is_scored_once_against_the_earlier_forecasts(start_tracker, log_scale):
+    def get_errors(first_target, start, stop):
+        return compute_expected_errors(
+            first_target, np.arange(start, stop), np.log1p if log_scale else np.asarray
+        )
+
+    fleet, score_values = start_tracker(2000, horizon=32, log_scale=log_scale)
+    assert score_values(0) is None
+    assert_has_errors(score_values(3), get_errors(2000, 2000, 2003))
+    assert fleet.step == 1  # The next forecast is due after an eighth of the horizon.
+    result = score_values(1)
+    assert (fleet.step, result.step, result.row_count) == (2, 1, 1)
+    result = score_values(40)
+    assert_has_errors(result, get_errors(2000, 2004, 2032), get_errors(2004, 2004, 2036))
+    assert (result.step, result.row_count) == (2, 32)
+
+
+def test_value_that_arrives_while_its_forecast_is_computed_is_not_scored_against_it(start_tracker):
+    fleet, score_values = start_tracker(100, horizon=4)
+    fleet.on_predict = lambda: fleet.append_values(2)  # The step of that call may have trained on them.
+    assert_has_errors(score_values(4), compute_expected_errors(100, np.arange(100, 104)))
+    fleet.on_predict = lambda: None
+    assert_has_errors(score_values(2), compute_expected_errors(104, np.arange(106, 108)))
+
+
+def test_forecasts_divide_the_horizon_and_quantiles_are_scored(start_tracker):
+    fleet, score_values = start_tracker(100, horizon=2 * MAX_PENDING_COUNT, quantiles=[0.1, 0.9])
+    results = [score_values(1) for _ in range(20)]
+    assert fleet.step == 11
+    assert {result.metrics["coverage"] for result in results} == {1}
+    assert all(result.metrics["pinball"] > 0 for result in results)
+
+
+def test_follow_refuses_the_options_of_fixed_batches(tmp_path):
+    result = run_command("validate", tmp_path, "--follow", "--train-fraction", 0.8, exit_code=1)
+    assert "--train-fraction needs fixed batches, and so no --follow" in result.stderr
