@@ -10,6 +10,7 @@ from livestage.backup import catalog
 from livestage.backup.creation import create_backup
 from livestage.backup.locations import DirectoryLocation
 from livestage.protocol.batches import decode_batch
+from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.job import JobConfig
 from livestage.storage.log import LogReader
@@ -48,7 +49,7 @@ def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
 
-def test_job_survives_the_loss_of_every_disk_and_trains_each_row_once(tmp_path):
+def test_job_survives_the_loss_of_every_disk_and_a_new_split_and_trains_each_row_once(tmp_path):
     job = JobConfig(
         name="years",
         model="tests.operations.row_model:RowRegressor",
@@ -98,15 +99,20 @@ def test_job_survives_the_loss_of_every_disk_and_trains_each_row_once(tmp_path):
                 assert export_state(cluster, tmp_path / "state") == expected_state
                 client.resume_training()
                 client.wait_for_commit(20, 120)
+
+                save_config(job_file := tmp_path / "job.toml", replace(job, stage_count=3))
+                assert read_json("update", job_file, cluster=cluster)["step"] == 21
+                append_rows(21, 24)
+                assert len(client.wait_for_commit(25, 120).state_digests) == 3
             finally:
                 feed.kill()
-        assert client.get_status().tail == 20
+        assert client.get_status().tail == 25
         run_command("backup", url, cluster=cluster)
         run_command("log", "verify", cluster=cluster)
         assert replay_backup(url, tmp_path / "log") == export_state(cluster, tmp_path / "state")
     entries = LogReader.open_directory(tmp_path / "log").iterate_entries()
-    rows = [row for _, batch in entries for row in decode_batch(bytes(batch))["row"].tolist()]
-    assert rows == list(range(20 * ROWS_PER_BATCH))
+    rows = [row for _, batch in entries for row in decode_batch(bytes(batch)).get("row", ())]
+    assert rows == list(range(24 * ROWS_PER_BATCH))
 
 
 def test_restore_refuses_newer_workers_and_damage_and_can_be_repeated(tmp_path):

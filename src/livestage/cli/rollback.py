@@ -37,6 +37,10 @@ def roll_back_job(
             raise InvalidInputError(f"--to-step {to_step}: the last committed step is {status.head}")
         if to_step < (base_step := client.get_log_info().base_step or 0):
             raise InvalidInputError(f"--to-step {to_step}: the log was trimmed up to step {base_step}")
+        if to_step < status.split_step:
+            raise InvalidInputError(
+                f"--to-step {to_step}: the job has a new split from step {status.split_step}"
+            )
         ranges = [
             parse_steps("--retrain", text, range(to_step + 1, status.head + 1)) for text in retrained or ()
         ]

@@ -217,7 +217,9 @@ class ApiClient:
         self, manifest: JobManifest, attempt_id: int, should_apply: bool
     ) -> api.RevisionProgress:
         """One request of `client.updates.apply_manifest`."""
-        request = api.RevisionRequest(manifest, attempt_id, should_apply)
+        return self.request_revision(api.RevisionRequest(manifest, attempt_id, should_apply))
+
+    def request_revision(self, request: api.RevisionRequest) -> api.RevisionProgress:
         return self._post("/v1/revision", api.RevisionProgress, request)
 
     def request_rollback(self, request: api.RollbackRequest) -> api.RollbackProgress:

@@ -72,7 +72,7 @@ def export_snapshot(
     """
     if output.is_dir() or not output.parent.is_dir():
         raise InvalidInputError(f"output = {str(output)!r}: expected a file in an existing directory")
-    cluster, manifest = _ApiCluster(client), client.get_manifest()
+    cluster, manifest = _ApiCluster(client), client.get_current_manifest()
     return download_snapshot(cluster, client.config.tls, manifest, output, full_state, timeout_s, on_progress)
 
 
@@ -233,14 +233,20 @@ class _ExportDriver:
         return exporter.step
 
     def _update_cluster(self, sources: ExportSources) -> None:
+        self._check_stage_count(len(sources.members))
         self._status_time = time.monotonic()
         self._peer.set_addresses(sources.addresses)
         self._peer.call(
             partial(self._exporter.update_cluster, sources.head, sources.members, sources.is_throttled)
         )
 
+    def _check_stage_count(self, stage_count: int) -> None:
+        if stage_count != len(self._manifest.stages):
+            raise LivestageError("export failed: an update has given the job a new split; repeat it")
+
     def _verify_step(self, step: int) -> None:
         stages = self._manifest.stages
         digests = self._cluster.get_state_digests(step) if step else [s.initial_digest for s in stages]
         if digests is not None:
+            self._check_stage_count(len(digests))
             self._peer.call(partial(self._exporter.set_state_digests, step, digests))

@@ -306,6 +306,9 @@ def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
         yield Condition(
             Kind.DEGRADED, CRITICAL, message, _get_replacement_advice(facts, short_stages), indexes
         )
+    elif facts.is_split_pending:
+        message = f"Paused after step {facts.head}, while `livestage update` stores a new split."
+        yield Condition(Kind.PAUSED, NOTICE, message, None)
     elif facts.state is JobState.PAUSED:
         message = f"Paused after step {facts.head}."
         yield Condition(Kind.PAUSED, NOTICE, message, "Run `livestage resume` to continue.")

@@ -452,12 +452,13 @@ class Coordinator:
 
     def propose_revision(self, request: RevisionRequest, callback: ResultCallback[RevisionProgress]) -> None:
         """Repeat the call until the result has a step."""
-        self._run_confirmed_request(
-            lambda leader: leader.revisions.handle_request(
-                request.manifest, request.attempt_id, request.should_apply
-            ),
-            callback,
-        )
+
+        def handle_request(leader: Leader) -> RevisionProgress:
+            if request.manifest.has_new_split:
+                return leader.splits.handle_request(request)
+            return leader.revisions.handle_request(request.manifest, request.attempt_id, request.should_apply)
+
+        self._run_confirmed_request(handle_request, callback)
 
     def request_rollback(
         self, request: RollbackRequest, target: Rollback, callback: ResultCallback[RollbackProgress]

@@ -255,7 +255,7 @@ class Node:
             head=state.head,
             tail=state.tail,
             worker_count=self.peers.count_workers(),
-            has_enough_workers=self.peers.count_workers() >= QUORUM_SIZE * self._context.job.stage_count,
+            has_enough_workers=self.peers.count_workers() >= QUORUM_SIZE * self.copy.count_stages(),
             is_blocked=is_blocked,
             has_conflict=is_blocked or bool(self.witnesses.get_unverifiable_reports()),
             problem=self.find_history_problem(),
@@ -527,6 +527,7 @@ class Node:
             self._local_log.replica,
             self._handle_stored,
             self.election.step_down,
+            self.election.release_term if self._context.peer_names else self.election.step_down,
         )
         self.leader.start()
         self._on_elected()

@@ -31,7 +31,7 @@ T = TypeVar("T")
 STORE_FORMAT_VERSION = 4
 """Version 1 had no copies on the coordinators, and no more of the lineage than its term and index.
 Version 2's lineage had no acknowledged position and no abandoned terms. Version 3 had no cursors, no
-origins, no backup and no membership delta. Each earlier value is valid in this version."""
+origins, no backup, no new split and no membership delta. Each earlier value is valid in this version."""
 
 GUARD_PREFIX = "guard/"
 TERM_KEY = "guard/term"
@@ -134,6 +134,8 @@ class Settings(Struct, frozen=True):
     revision: Revision | None = None
     revision_step: int = 0
     """The first step of `revision`, which all uncommitted steps have."""
+    split_step: int = 0
+    """That of the last new split."""
     rollback: StoredRollback | None = None
     """The newest."""
     base_step: int = 0
@@ -354,6 +356,9 @@ class StoredState:
             sequence = self.get_last_sequence(ROLLBACK_PRODUCER) + 1
             return BatchRecord(step, compute_secure_digest(EMPTY_BATCH), 0, ROLLBACK_PRODUCER, sequence)
         return self.batches[step]
+
+    def count_stages(self, initial_count: int) -> int:
+        return len(self.commits[self.head].results) if self.head in self.commits else initial_count
 
     def get_last_sequence(self, producer: str) -> int:
         return self.producers[producer].sequence if producer in self.producers else 0

@@ -144,13 +144,22 @@ class RevisionRequest(_Request, frozen=True):
     attempt_id: Count
     """Random, and the same in every request of one update."""
     should_apply: bool = False
-    """Store the revision if all workers are ready."""
+    """Store the revision if all workers are ready. For a new split, reserve its step."""
+    held_step: Count = 0
+    state_digests: tuple[bytes, ...] = ()
+    is_cancelled: bool = False
+    """These three are for a new split: the step of an earlier response, and that step's new images."""
 
 
 class RevisionProgress(Struct, frozen=True):
     step: int | None = None
     """The revision's first step, once it is stored."""
     waiting_workers: tuple[str, ...] = ()
+    held_step: int = 0
+    """That of a new split, once all earlier steps are committed."""
+    assignments: dict[str, int] = {}
+    """The new stage of each worker that needs an image from the client."""
+    staged_count: int = 0
 
 
 class RollbackRequest(_Request, frozen=True):

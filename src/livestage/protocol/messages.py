@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 
 from livestage.protocol.catch_up import CatchUpEstimate
 from livestage.protocol.records import Reduction, Revision, Rollback, StageCommit, StageResult, StepSpec
-from livestage.protocol.revisions import Proposal, ProposalResult
+from livestage.protocol.revisions import Proposal, ProposalResult, StagedImage
 from livestage.protocol.revocations import RevocationList
 from livestage.protocol.shards import ShardResult, StepAssignment, SumResult
 from livestage.protocol.speeds import HolderSpeed
@@ -159,6 +159,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     skipped_tick_count: Annotated[int, Meta(ge=0)] = 0
     """The ticks since the previous heartbeat at which none was due."""
     proposal_result: ProposalResult | None = None
+    staged_image: StagedImage | None = None
     rollback: RollbackReport | None = None
     uptime_s: Annotated[float, Meta(ge=0)] = 0.0
     """Since the process started. 0 once it has a view, since only its registration needs it."""
@@ -301,6 +302,8 @@ class View(Message, frozen=True, kw_only=True):
     revision: Revision | None = None
     revision_step: int = 0
     """The first step of `revision`, which all uncommitted steps have."""
+    split_step: int = 0
+    """That of the last new split. A worker's files of earlier steps are of other stages."""
     proposal: Proposal | None = None
     rollback: Rollback | None = None
     """Of a rollback that has neither committed nor been cancelled. Holders download its state."""
@@ -528,6 +531,15 @@ class RecordOffer(BulkMessage, frozen=True):
     """`livestage rollback` has the states of `step`."""
 
     step: int
+
+
+class SplitOffer(BulkMessage, frozen=True):
+    """`livestage update` has the image that `stage` will have after `step`."""
+
+    proposal_id: int
+    step: Annotated[int, Meta(ge=1)]
+    stage: Annotated[int, Meta(ge=0)]
+    state_digest: bytes
 
 
 class ObjectKind(enum.IntEnum):

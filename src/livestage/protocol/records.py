@@ -14,6 +14,8 @@ from livestage.protocol.origins import ImportedSource, Origin
 
 ROLLBACK_PRODUCER = "(rollback)"
 """Of the batch without rows that a rollback's step has if none is queued."""
+SPLIT_PRODUCER = "(split)"
+"""Of the batch without rows that reserves the step of a new split."""
 EMPTY_BATCH = (2).to_bytes(8, "little") + b"{}"
 _REDUCTION_LAYOUT = struct.Struct("<dd")
 REDUCTION_SIZE = _REDUCTION_LAYOUT.size
@@ -125,6 +127,8 @@ class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     """That of the step's revision. 0 in a skipped step."""
     shard_sizes: tuple[int, ...] = msgspec.field(default=(), name="sizes")
     """The microbatches of each shard, if the leader has chosen them. Otherwise they are divided evenly."""
+    is_split: bool = msgspec.field(default=False, name="split")
+    """The step converts its parent version into the stages of `revision`, and is otherwise skipped."""
 
 
 class StepSpec(Struct, frozen=True, array_like=True):

@@ -17,23 +17,17 @@ from livestage.protocol.records import Revision
 from livestage.protocol.releases import resolve_import_seeds
 
 MAX_PATCH_LENGTH = 8192
+MAX_SPLIT_PATCH_LENGTH = 65536
 _FIXED_MANIFEST_FIELDS = (
     "format_version",
     "job_id",
-    "stages",
     "initial_snapshot_digests",
     "initial_snapshot_checksum",
 )
 _UPGRADE_FIELDS = ("legacy_revision", "initial_options_patch", "batch_revision")
-FIXED_JOB_KEYS = (
-    "stage_count",
-    "seed",
-    "build_version",
-    "initial_snapshot",
-    "split_points",
-    "stage_layers",
-    "untied_parameters",
-)
+_SPLIT_FIELDS = ("stages", "split_revision")
+FIXED_JOB_KEYS = ("seed", "build_version", "initial_snapshot", "untied_parameters")
+SPLIT_JOB_KEYS = ("stage_count", "split_points", "stage_layers")
 
 
 class Proposal(Struct, frozen=True, array_like=True):
@@ -41,11 +35,19 @@ class Proposal(Struct, frozen=True, array_like=True):
 
     proposal_id: int
     revision: Revision
+    is_split: bool = False
 
 
 class ProposalResult(Struct, frozen=True, array_like=True):
     proposal_id: int
     error: str | None
+
+
+class StagedImage(Struct, frozen=True, array_like=True):
+    """An image of a proposed split that a worker has synced."""
+
+    proposal_id: int
+    state_digest: bytes
 
 
 def get_revision_number(revision: Revision | None) -> int:
@@ -65,12 +67,20 @@ def create_revision(initial: JobManifest, revised: JobManifest) -> Revision:
     check_fixed_values(initial.config, revised.config, FIXED_JOB_KEYS)
     changes = _create_patch(_create_document(initial), _create_document(revised))
     patch = msgspec.json.encode(changes).decode()
-    if len(patch) > MAX_PATCH_LENGTH:
+    max_length = MAX_PATCH_LENGTH if revised.split_revision is UNSET else MAX_SPLIT_PATCH_LENGTH
+    if len(patch) > max_length:
         raise InvalidInputError(
             f"the differences from the initial job take {len(patch)} characters, and the limit is "
-            f"{MAX_PATCH_LENGTH}; move large options into the model's code"
+            f"{max_length}; move large options into the model's code"
         )
     return Revision(revised.revision or 0, patch)
+
+
+def check_split_kept(current: JobManifest, revised: JobManifest) -> None:
+    """Raise if `revised` has other stages, although it has no new split."""
+    if not revised.has_new_split:
+        check_fixed_values(current.config, revised.config, SPLIT_JOB_KEYS)
+        check_fixed_values(current, revised, _SPLIT_FIELDS)
 
 
 def describe_legacy_revision(current: JobManifest, options: dict[str, Any]) -> LegacyRevision | UnsetType:
@@ -125,8 +135,7 @@ def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None
 def describe_changes(old: JobManifest, new: JobManifest) -> list[str]:
     """Return one line for each job key, fingerprint probe and batch tensor that differs."""
     documents = (
-        _create_document(msgspec.structs.replace(item, **dict.fromkeys(_UPGRADE_FIELDS, UNSET)))
-        for item in (old, new)
+        _create_document(item) | dict.fromkeys((*_UPGRADE_FIELDS, *_SPLIT_FIELDS)) for item in (old, new)
     )
     return list(_iterate_changes("", *documents))
 

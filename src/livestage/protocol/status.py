@@ -275,6 +275,10 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     revision: int = 0
     revision_step: int = 0
     """The first step of `revision`."""
+    split_step: int = 0
+    """That of the last new split, before which no rollback goes."""
+    is_split_pending: bool = False
+    """Training waits while `livestage update` converts the head."""
     is_earlier_revision_needed: bool = False
     """After a restart, some holder would repeat a step of an earlier revision."""
     rollbacks: tuple[tuple[int, int], ...] = ()

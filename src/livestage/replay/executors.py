@@ -58,6 +58,12 @@ class ReplayExecutors:
             self._templates.pop(unused_number).close()
         return executor
 
+    def close(self) -> None:
+        for stage in list(self._executors):
+            self.close_executor(stage)
+        while self._templates:
+            self._templates.popitem()[1].close()
+
     def close_executor(self, stage: int) -> None:
         if stage in self._executors:
             self._executors.pop(stage)[1].close()

@@ -35,6 +35,9 @@ class Origin:
         """Return the revision of the first executor. A snapshot needs only the code of the following step."""
         return log.read_record(min(self.step + 1, last_step)).spec.full_plan.revision if self.step else None
 
+    def count_stages(self, log: LogReader) -> int:
+        return len(log.read_record(self.step).results if self.step else log.manifest.stages)
+
     def get_manifest(self, log: LogReader, last_step: int) -> JobManifest:
         manifest = apply_revision(log.manifest, self.get_revision(log, last_step))
         return relocate_initial_snapshot(manifest, None if self.step else self.snapshot)
@@ -71,10 +74,11 @@ def _identify_snapshot(log: LogReader, path: Path) -> Origin:
     # The initial snapshot of a successor job has the step number of the previous job.
     if log.first_step == 1 and manifest.can_start_from(digests):
         return Origin(0, path)
-    if step is None or len(digests) != len(manifest.stages):
+    stage_count = len(log.read_record(step).results if step and digests else manifest.stages)
+    if step is None or len(digests) != stage_count:
         raise InvalidInputError(
             f"snapshot {str(path)!r} has optimizer state for {len(digests)} stages, "
-            f"but replay needs a full-state export of the job's {len(manifest.stages)} stages"
+            f"but replay needs a full-state export of the job's {stage_count} stages"
         )
     for stage, (digest, result) in enumerate(zip(digests, log.read_record(step).results, strict=True)):
         if digest != result.state_digest:

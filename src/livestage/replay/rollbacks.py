@@ -1,10 +1,14 @@
 """Keeps the versions that later steps of a replay restore."""
 
+import contextlib
 import mmap
 import tempfile
 from collections.abc import Collection
 
+from msgspec import UNSET
+
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.revisions import apply_revision
 from livestage.protocol.state import StateImage
 from livestage.storage.log import LogDamageError, LogReader
 
@@ -25,6 +29,22 @@ def find_restored_versions(log: LogReader, origin_step: int, last_step: int) -> 
         if rollback is not None:
             versions.add(rollback.version)
     return frozenset(versions)
+
+
+def find_split_steps(log: LogReader, origin_step: int, last_step: int) -> list[int]:
+    """No rollback passes one of them."""
+    steps: list[int] = []
+    with contextlib.suppress(LogDamageError):  # The replay reports it, unless an earlier step differs.
+        if (
+            apply_revision(log.manifest, log.read_record(last_step).spec.full_plan.revision).split_revision
+            is UNSET
+        ):
+            return steps
+    with contextlib.suppress(LogDamageError):
+        for step in range(origin_step + 1, last_step + 1):
+            if log.read_record(step).spec.full_plan.is_split:
+                steps.append(step)
+    return steps
 
 
 class SavedImages:

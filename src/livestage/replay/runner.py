@@ -1,6 +1,7 @@
 """Replays a log in several processes, and checks every step against its commit record."""
 
 import contextlib
+import dataclasses
 import importlib
 import math
 import mmap
@@ -8,6 +9,7 @@ import multiprocessing
 import multiprocessing.connection
 import multiprocessing.util
 import os
+import tempfile
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
@@ -24,7 +26,8 @@ from livestage.protocol.state import StateDescriptor, StateImage
 from livestage.replay.executors import uses_own_interpreter
 from livestage.replay.mailbox import Channels
 from livestage.replay.origin import Origin, choose_origin
-from livestage.replay.rollbacks import find_restored_versions
+from livestage.replay.rollbacks import find_restored_versions, find_split_steps
+from livestage.replay.splits import open_converter
 from livestage.replay.stages import ReplayPlan, StageFailure, StageFinished, run_stages
 from livestage.replay.verification import ReplayMismatchError, StageReport, verify_step
 from livestage.storage.log import LogDamageError, LogReader
@@ -129,6 +132,44 @@ def replay_states(
     core_count = count_usable_cores() if core_count is None else core_count
     if core_count < 1:
         raise InvalidInputError(f"core_count is {core_count}; expected at least 1")
+    split_steps = find_split_steps(log, origin.step, last_step) if origin.step < last_step else []
+    with contextlib.ExitStack() as stack:
+        start = origin
+        for step in split_steps:
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="livestage-split-")))
+            if start.step < step - 1 or start.snapshot is None:
+                result = _replay_range(log, log_directory, start, step - 1, core_count, on_progress)
+                write_snapshot(directory / "old", result.step, result.images, True, result.hash_seed)
+                start = Origin(result.step, directory / "old")
+                del result
+            _replay_split(log, step, start.snapshot or Path(), directory / "new")
+            (directory / "old").unlink(missing_ok=True)
+            start = Origin(step, directory / "new")
+        result = _replay_range(log, log_directory, start, last_step, core_count, on_progress)
+    return dataclasses.replace(result, origin_step=origin.step)
+
+
+def _replay_split(log: LogReader, step: int, parent_snapshot: Path, output: Path) -> None:
+    record = next(log.iterate_entries(step, step)).record
+    with open_converter(
+        apply_revision(log.manifest, record.spec.full_plan.revision), parent_snapshot
+    ) as converter:
+        images = converter.create_images()
+    for stage, (image, result) in enumerate(zip(images, record.results, strict=True)):
+        if (digest := image.descriptor.compute_state_digest()) != result.state_digest:
+            raise ReplayMismatchError(step, stage, "state_digest", digest.hex(), result.state_digest.hex())
+    write_snapshot(output, step, images, True, log.manifest.fingerprint.get(HASH_SEED_VARIABLE))
+
+
+def _replay_range(
+    log: LogReader,
+    log_directory: Path,
+    origin: Origin,
+    last_step: int,
+    core_count: int,
+    on_progress: ProgressCallback | None,
+) -> ReplayResult:
+    """All steps after `origin` have its split."""
     upgrade_steps: list[int] = []
     while True:
         try:
@@ -155,7 +196,7 @@ def _replay_steps(
     upgrade_steps: list[int],
     on_progress: ProgressCallback | None,
 ) -> ReplayResult:
-    stages = log.manifest.stages
+    stages = range(origin.count_stages(log))
     process_count = choose_process_count(len(stages), core_count)
     restored_versions = find_restored_versions(log, origin.step, last_step)
     revision = origin.get_revision(log, last_step)

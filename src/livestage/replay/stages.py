@@ -88,7 +88,7 @@ class _StageReplay:
         self._reports = reports
         self._saved = SavedImages(plan.restored_versions)
         self._executors = executors
-        self._is_last = stage == len(log.manifest.stages) - 1
+        self._is_last = stage == len(plan.image_descriptors) - 1
         self._pieces: dict[int, list[Buffer]] = {}
         """By slice, in shard order."""
 
@@ -214,7 +214,7 @@ def run_stages(plan: ReplayPlan, process_index: int, reports: Connection) -> Non
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     activate_profile(plan.thread_count)
     log = LogReader.open_directory(plan.log_directory)
-    indices = range(process_index, len(log.manifest.stages), len(plan.channels.pipes))
+    indices = range(process_index, len(plan.image_descriptors), len(plan.channels.pipes))
     mailbox, executors = Mailbox(plan.channels, process_index), ReplayExecutors()
     stages = {index: _StageReplay(plan, log, index, mailbox, reports, executors) for index in indices}
     for stage in stages.values():

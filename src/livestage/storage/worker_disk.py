@@ -10,6 +10,7 @@ Stages have 3 digits, and versions and steps 12. A file gets its final name only
 """
 
 import errno
+import posixpath
 import re
 from dataclasses import dataclass
 
@@ -70,6 +71,11 @@ def get_record_path(stage: int, step: int) -> str:
     return f"{RECORD_DIRECTORY}/{stage:03d}-{step:012d}.record"
 
 
+def get_split_path(stage: int, step: int) -> str:
+    """Of a complete checkpoint whose new split may not commit."""
+    return f"{CHECKPOINT_DIRECTORY}/{stage:03d}-{step:012d}.split{TEMPORARY_SUFFIX}"
+
+
 def get_staged_record_path(stage: int) -> str:
     return f"{RECORD_DIRECTORY}/{stage:03d}.rollback{TEMPORARY_SUFFIX}"
 
@@ -120,12 +126,19 @@ def move_stage_files(file_system: FileSystem, target_directory: str) -> None:
         file_system.sync_directory(directory)
 
 
-def claim_stage_files(file_system: FileSystem, stage: int) -> StageFiles:
-    """Delete temporary files and the files of other stages, and list the rest.
+def _precedes_split(match: re.Match[str], split_step: int) -> bool:
+    """An old stage can have run the split's step as a skipped one, which left a record but no checkpoint."""
+    return bool(split_step and match[2]) and int(match[2]) < split_step + (match[3] == "record")
+
+
+def claim_stage_files(file_system: FileSystem, stage: int, split_step: int = 0) -> StageFiles:
+    """Delete temporary files and the files of other stages and splits, and list the rest.
 
     The stage's files are also listed on a read-only file system, since they may be its last copy.
     """
-    files = StageFiles([], {})
+    files, split_path = StageFiles([], {}), get_split_path(stage, split_step)
+    if split_step and posixpath.basename(split_path) in file_system.list_directory(CHECKPOINT_DIRECTORY):
+        file_system.rename(split_path, get_checkpoint_path(stage, split_step))
     for directory in (CHECKPOINT_DIRECTORY, RECORD_DIRECTORY):
         for name in file_system.list_directory(directory):
             path = f"{directory}/{name}"
@@ -133,7 +146,7 @@ def claim_stage_files(file_system: FileSystem, stage: int) -> StageFiles:
             if name.endswith(TEMPORARY_SUFFIX):
                 with suppress_errno(errno.EROFS):
                     file_system.delete(path)
-            elif match and int(match[1]) != stage:
+            elif match and (int(match[1]) != stage or _precedes_split(match, split_step)):
                 file_system.delete(path)
             elif match and match[2] and match[3] == "checkpoint":
                 files.checkpoint_versions.append(int(match[2]))

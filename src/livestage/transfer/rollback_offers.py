@@ -1,4 +1,4 @@
-"""Serves the images of a rollback, each only to the holders of its stage."""
+"""Serves the images of a rollback or of a new split, each only to the workers of its stage."""
 
 from collections.abc import Iterable, Sequence
 
@@ -23,17 +23,19 @@ class RollbackServer:
         self._environment = environment
         self._version = version
         self._images = images
-        self._holder_stages: dict[str, int] = {}
+        self.worker_stages: dict[str, int] = {}
+        self.request_count = 0
 
     def send_offers(self, status: ClusterStatus, names: Iterable[str]) -> None:
-        self._holder_stages = {name: stage.stage for stage in status.stages for name in stage.holders}
-        for name in filter(self._holder_stages.__contains__, names):
+        self.worker_stages = {name: stage.stage for stage in status.stages for name in stage.holders}
+        for name in filter(self.worker_stages.__contains__, names):
             self._environment.send(name, RecordOffer(self._version))
 
     def handle_message(self, sender: str, request: Message) -> None:
         if not isinstance(request, ReadRequest):
             return
-        stage, response = self._holder_stages.get(sender), create_refusal(request)
+        stage, response = self.worker_stages.get(sender), create_refusal(request)
         if stage is not None and (request.kind, request.version) == (ObjectKind.STATE, self._version):
+            self.request_count += 1
             response = read_image_range(request, stage, self._images[stage].data)
         self._environment.send(sender, response)

@@ -15,6 +15,7 @@ PERMITTED_TYPES: dict[CertificateRole, frozenset[type[Message]]] = {
             messages.PinResponse,
             messages.PinRelease,
             messages.RecordOffer,
+            messages.SplitOffer,
             messages.ReadRequest,
             messages.ReadResponse,
             trace.TraceRequest,

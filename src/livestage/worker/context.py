@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Protocol
 
-from livestage.protocol.job import JobConfig, JobManifest
+from livestage.protocol.job import JobConfig, JobManifest, StageManifest
 from livestage.protocol.nodes import WorkerConfig
 from livestage.protocol.records import Revision, StepSpec
 from livestage.protocol.revisions import apply_revision
@@ -34,6 +34,8 @@ class StageContext:
     neighbor_links: list[NeighborLink] = field(default_factory=list)
     """The session adds one for each adjacent stage, and readiness probes poll them."""
     speed_meter: SpeedMeter = field(default_factory=SpeedMeter)
+    revision: Revision | None = None
+    """One with the session's split."""
     _jobs: dict[Revision | None, JobConfig] = field(default_factory=dict)
 
     def get_job(self, revision: Revision | None) -> JobConfig:
@@ -42,16 +44,20 @@ class StageContext:
         return self._jobs[revision]
 
     @cached_property
+    def stages(self) -> tuple[StageManifest, ...]:
+        return apply_revision(self.manifest, self.revision).stages
+
+    @cached_property
     def is_first_stage(self) -> bool:
         return self.stage == 0
 
     @cached_property
     def is_last_stage(self) -> bool:
-        return self.stage == self.manifest.config.stage_count - 1
+        return self.stage == len(self.stages) - 1
 
     @cached_property
     def state_bytes(self) -> int:
-        return self.manifest.stages[self.stage].state_bytes
+        return self.stages[self.stage].state_bytes
 
     @cached_property
     def spare_disk_bytes(self) -> float:

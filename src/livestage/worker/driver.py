@@ -57,9 +57,7 @@ class Worker:
         self._executor: SupervisedExecutor | None = None
         self._queue_task = queue_task
         self._trace = TraceRecorder()
-        self._inference = InferenceServer(
-            environment, self.machine, installations, manifest.config.stage_count, self.handle_event
-        )
+        self._inference = InferenceServer(environment, self.machine, installations, self.handle_event)
 
     @property
     def is_released(self) -> bool:

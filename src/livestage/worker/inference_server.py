@@ -93,13 +93,11 @@ class InferenceServer:
         environment: Environment,
         machine: WorkerMachine,
         installations: Installations,
-        stage_count: int,
         on_corruption: Callable[[ImageCorrupted], None],
     ) -> None:
         self._environment = environment
         self._machine = machine
         self._installations = installations
-        self._stage_count = stage_count
         self._on_corruption = on_corruption
         self._session: _Session | None = None
 
@@ -219,7 +217,7 @@ class InferenceServer:
                 session.version = request.version
             session.batch_count += request.call is InferenceCall.FORWARD
             input_digest, output_digest, payload = result or (b"", b"", b"")
-            if result is not None and session.stage < self._stage_count - 1:
+            if result is not None and not self._machine.is_last_stage:
                 session.outputs[request.request_id], payload = payload, output_digest
             session.running_request = None
             send_response(InferenceOutcome.SUCCESS, payload=payload, input_digest=input_digest)

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from livestage.protocol.coordinator_set import CoordinatorSet
-from livestage.protocol.environment import FileSystem, Lane
+from livestage.protocol.environment import FileSystem, Lane, is_operator
 from livestage.protocol.errors import check_invariant
 from livestage.protocol.hash_seed import get_process_hash_seed
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
@@ -24,8 +24,10 @@ from livestage.protocol.messages import (
     NO_VERSION,
     Heartbeat,
     ReadRequest,
+    ReadResponse,
     ReportRevocations,
     Role,
+    SplitOffer,
     View,
     ViewDelta,
 )
@@ -56,6 +58,7 @@ from livestage.worker.revision_keeper import RevisionKeeper
 from livestage.worker.revocation_keeper import RevocationKeeper, WriteRevocations
 from livestage.worker.session import StageSession
 from livestage.worker.spare_disk import ProbeSpareDisk, SpareDiskProber
+from livestage.worker.split_loader import SplitLoader, WriteSplitImage
 from livestage.worker.witness_keeper import WitnessKeeper, WriteWitness
 
 
@@ -68,9 +71,10 @@ class WorkerPhase(enum.Enum):
 @dataclass(eq=False)
 class _ClaimFiles(DiskTask):
     stage: int
+    split_step: int
 
     def run(self, file_system: FileSystem) -> StageFiles:
-        return claim_stage_files(file_system, self.stage)
+        return claim_stage_files(file_system, self.stage, self.split_step)
 
 
 class _DeleteIncompleteFiles(DiskTask):
@@ -91,12 +95,14 @@ class WorkerMachine:
         self.phase = WorkerPhase.IDLE
         self.view: View | None = None
         self.session: StageSession | None = None
+        self.is_last_stage = False
         self.drain_deadline: float | None = None
         self._manifest = manifest
         self._config = config
         self._outbox = Outbox(generator)
         self._report = Report(self._outbox, refusal)
         self._revisions = RevisionKeeper(self._outbox, self._report, revision)
+        self._split = SplitLoader(self._outbox)
         self._witnesses = WitnessKeeper(self._outbox)
         self._revocations = RevocationKeeper(self._outbox)
         self._readiness = ReadinessProber(self._outbox)
@@ -141,6 +147,8 @@ class WorkerMachine:
         self._outbox.start_event(now)
         match event:
             case MessageReceived(sender, message):
+                if isinstance(message, ReadResponse):
+                    self._split.handle_response(sender, message)
                 if isinstance(message, View):
                     self._handle_view(sender, message)
                 elif isinstance(message, ViewDelta):
@@ -156,6 +164,9 @@ class WorkerMachine:
                         self._outbox.send(sender, TermConfirmed(message))
                 elif isinstance(message, AnnounceCoordinators):
                     self._handle_announcement(sender, message)
+                elif isinstance(message, SplitOffer):
+                    if is_operator(sender):
+                        self._split.handle_offer(sender, message, self.view)
                 elif self.session is not None:
                     self.session.handle_message(sender, message)
                 elif isinstance(message, ReadRequest):
@@ -245,10 +256,13 @@ class WorkerMachine:
         if view.dial_targets != self._dials.targets:
             self._dials.set_targets(view.dial_targets)
             self._spare_disk.is_probe_requested = True
-        if old is None or view.stage != old.stage:
+        if old is None or (view.stage, view.split_step) != (old.stage, old.split_step):
             self._change_stage(view.stage)
+            if old is not None and view.split_step != old.split_step:
+                self._disk_stage = None
         elif self.session is not None:
             self.session.handle_view(view)
+        self._split.handle_view(view)
 
     def _change_stage(self, stage: int | None) -> None:
         if self.session is not None:
@@ -256,6 +270,7 @@ class WorkerMachine:
             self.session.close()
             self.session = None
             self._outbox.add_action(actions.StopExecutor.CLOSE)
+        self._split.reset()
         self._outbox.cancel_tasks(Task)
         self._spare_disk.has_write_failed |= self._report.get_disk_error() is not None
         self._report.clear_write_errors(*FileKind)
@@ -271,7 +286,7 @@ class WorkerMachine:
         outbox, view = self._outbox, self.view
         is_disk_idle = not (outbox.get_running_task(Lane.DISK) or outbox.get_running_task(Lane.BULK_DISK))
         if is_disk_idle and outbox.now >= self._claim_time and view is not None and view.stage is not None:
-            outbox.start_task(_ClaimFiles(view.stage))
+            outbox.start_task(_ClaimFiles(view.stage, view.split_step))
 
     def _handle_task(self, event: TaskFinished) -> None:
         if isinstance(event.task, WriteWitness):
@@ -281,6 +296,8 @@ class WorkerMachine:
                 self._outbox.send(event.task.waiting_coordinator, self._create_heartbeat())
         elif isinstance(event.task, WriteRevocations):
             self._revocations.finish_write(event.task, event.result)
+        elif isinstance(event.task, WriteSplitImage):
+            self._split.finish_write(event.task, event.result)
         elif isinstance(event.task, ProbeSpareDisk):
             self._spare_disk.finish_probe(event.result)
         elif isinstance(event.task, SyncProbeFile):
@@ -303,8 +320,9 @@ class WorkerMachine:
                 self._config,
                 event.task.stage,
                 self._coordinators.names,
+                revision=self.view.revision if self.view.split_step else None,
             )
-            self._neighbor_links = context.neighbor_links
+            self._neighbor_links, self.is_last_stage = context.neighbor_links, context.is_last_stage
             self.phase, self.session = WorkerPhase.MEMBER, StageSession(context, self.view, event.result)
 
     def _handle_tick(self) -> None:
@@ -364,6 +382,7 @@ class WorkerMachine:
             self._readiness.neighbors.reached_holders,
             self._dials.results,
             self._has_missed_view,
+            self._split.staged_image,
         )
         if state != self._reported_state:
             self._reported_state = state
@@ -422,7 +441,8 @@ class WorkerMachine:
             is_disk_stalled=self._readiness.is_disk_stalled and not (view and view.rollback),
             revocation_tag=self._revocations.durable_list.tag,
             is_lease_requested=view is not None and self._revocations.is_renewal_due,
-            proposal_result=self._revisions.get_proposal_result(session),
+            proposal_result=self._split.failure or self._revisions.get_proposal_result(session),
+            staged_image=self._split.staged_image,
             witness=self._witnesses.durable_witness,
             failed_witness_position=self._witnesses.failed_position,
             dial_results=self._dials.results,

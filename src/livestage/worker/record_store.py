@@ -113,7 +113,7 @@ class _ReadRange(RecordTask):
 
 class RecordStore:
     def __init__(self, context: StageContext, sizes: dict[int, int]) -> None:
-        boundaries = context.manifest.stages[max(0, context.stage - 1) : context.stage + 1]
+        boundaries = context.stages[max(0, context.stage - 1) : context.stage + 1]
         self.sizes = sizes
         """Step to file size."""
         self.last_step = max(sizes, default=0)

@@ -69,6 +69,8 @@ class RevisionKeeper:
         result = self._proposal_result
         if result is None or result.error is not None or self._report.refusal is not None:
             return result
+        if self._selection.proposal is not None and self._selection.proposal.is_split:
+            return result
         if session is None or session.stepper.image is None or session.view.stage == self._loaded_stage:
             return result
         return None
@@ -80,7 +82,12 @@ class RevisionKeeper:
         else:
             retains_earlier = 0 <= session.get_base_version() < view.revision_step
         selection = SelectRevisions(view.revision, view.proposal, retains_earlier)
-        if view.proposal is not None and view.role is Role.LEARNER and self._report.refusal is not None:
+        if (
+            view.proposal is not None
+            and not view.proposal.is_split
+            and view.role is Role.LEARNER
+            and self._report.refusal is not None
+        ):
             selection = SelectRevisions(view.proposal.revision, view.proposal, retains_earlier=True)
             self._check_replay(view.proposal, session)
         self._current_revision = view.revision
@@ -98,7 +105,9 @@ class RevisionKeeper:
         if view.revision != self._checked_revision:
             self._outbox.start_task(_CheckRevision(view.revision))
         elif view.proposal is not None and self.get_proposal_result(session) is None:
-            self._outbox.start_task(_PrepareProposal(view.proposal, view.stage))
+            self._outbox.start_task(
+                _PrepareProposal(view.proposal, None if view.proposal.is_split else view.stage)
+            )
         elif self._report.refusal is not None and self._refusal_clock.check_expiry(
             self._outbox.now, TIMEOUTS.retry_s
         ):

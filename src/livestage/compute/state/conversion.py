@@ -16,7 +16,7 @@ def create_layout_error(names: Collection[str]) -> InvalidInputError:
     return InvalidInputError(
         f"the stored state does not fit the model and its optimizer: tensors "
         f"{sorted(names)[:_MAX_REPORTED_NAMES]} differ in presence, dtype or shape, or the order of the "
-        "tensors differs"
+        "tensors differs. `livestage update --initialize-missing` accepts new tensors"
     )
 
 

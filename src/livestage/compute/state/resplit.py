@@ -51,12 +51,20 @@ def has_one_schedule(stored_values: Sequence[dict[str, Any]]) -> bool:
 class Resplit:
     """Creates the argument of `StageState.initialize_successor`."""
 
-    def __init__(self, state: StageState, reader: SnapshotReader, other_layers: Collection[str]) -> None:
-        """`other_layers` are the `stage_layers` that only other stages have."""
+    def __init__(
+        self,
+        state: StageState,
+        reader: SnapshotReader,
+        other_layers: Collection[str],
+        allows_missing: bool = False,
+    ) -> None:
+        """`other_layers` are the `stage_layers` that only other stages have. With `allows_missing`, a
+        tensor that the snapshot lacks keeps its built value.
+        """
         self._state, self._reader = state, reader
         self._trailers = [reader.get_trailer(stage) for stage in range(reader.stage_count)]
         self._stored_values = [decode_values(trailer.values) for trailer in self._trailers]
-        self._sources = _locate_module_tensors(state, reader, self._trailers)
+        self._sources = _locate_module_tensors(state, reader, self._trailers, allows_missing)
         self._names = {
             (source.stage, source.entry.name): entry.name for entry, source in self._sources.items()
         }
@@ -216,7 +224,7 @@ def _is_of_empty_optimizer(stored: Mapping[str, Any], path: str) -> bool:
 
 
 def _locate_module_tensors(
-    state: StageState, reader: SnapshotReader, trailers: Sequence[StateTrailer]
+    state: StageState, reader: SnapshotReader, trailers: Sequence[StateTrailer], allows_missing: bool
 ) -> dict[TensorEntry, _Source]:
     stored: dict[tuple[TensorKind, str], list[_Source]] = {}
     for stage, trailer in enumerate(trailers):
@@ -226,6 +234,8 @@ def _locate_module_tensors(
     sources = {}
     for entry in state.module_state.entries:
         if not (copies := stored.get((entry.kind, entry.name))):
+            if allows_missing:
+                continue
             raise InvalidInputError(f"initial_snapshot has no tensor {entry.name!r}")
         if (actual := _describe_entry(copies[0].entry)) != (expected := _describe_entry(entry)):
             raise InvalidInputError(f"initial_snapshot has the tensor {actual}, expected {expected}")

@@ -322,7 +322,7 @@ class Election:
         """Return 0 if this coordinator hears a quorum of each stage, or else how many peers hear more."""
         workers, members = set(self._peers.list_workers()), self._copy.get_state().members
         counts = Counter(item.stage for item in members if item.role is Role.HOLDER and item.name in workers)
-        if all(counts[stage] >= QUORUM_SIZE for stage in range(self._context.job.stage_count)):
+        if all(counts[stage] >= QUORUM_SIZE for stage in range(self._copy.count_stages())):
             return 0
         peer_counts = {peer.worker_count for peer in self._peers.get_live_peers().values()}
         return sum(count > len(workers) for count in peer_counts)  # Peers with equal counts share a rank.

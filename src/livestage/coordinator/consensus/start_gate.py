@@ -106,4 +106,4 @@ class StartGate:
             for name, report in self._reports.items()
             if stages.get(name) == report.disk_stage or report.witness.head >= head
         }
-        return [stage for stage in range(self._context.job.stage_count) if stage not in heard_stages]
+        return [stage for stage in range(self._copy.count_stages()) if stage not in heard_stages]

@@ -103,6 +103,10 @@ class StoreCopy:
         """Return the last step whose commit is known to have taken effect. Later ones can be lost."""
         return max(self.confirmed.head, self.get_state().archived_step)
 
+    def count_stages(self) -> int:
+        """Only the leader's `Context.job` is current."""
+        return self.get_state().count_stages(self._context.initial_manifest.config.stage_count)
+
     def get_witnesses(self) -> tuple[Witness, ...]:
         return (self.confirmed,) if self.missing is None else (self.confirmed, self.missing)
 

@@ -118,7 +118,8 @@ class Committer:
         if version == 0:
             return self._context.manifest.stages[stage].initial_digest
         record = self._log.records.get(version)
-        return None if record is None else record.results[stage].state_digest
+        is_known = record is not None and version >= self._state.settings.split_step
+        return record.results[stage].state_digest if record and is_known else None
 
     def has_votes(self) -> bool:
         return (self._state.head + 1, self._state.generation) in self._vote_sets
@@ -144,7 +145,11 @@ class Committer:
         state = self._state
         if vote.step <= state.head:
             record = self._log.records.get(vote.step)
-            if record is not None and vote.generation >= record.generation:
+            if (
+                record is not None
+                and vote.generation >= record.generation
+                and vote.step > state.settings.split_step
+            ):
                 return self._check_vote(name, stage, vote, record)
         elif (
             vote.step <= min(state.last_step, state.head + self._context.job.pipeline_depth)

@@ -20,6 +20,7 @@ from livestage.protocol.messages import Role
 from livestage.protocol.revisions import (
     Proposal,
     ProposalResult,
+    check_split_kept,
     create_revision,
     describe_changes,
     get_revision_number,
@@ -48,6 +49,8 @@ class Revisions:
     def __init__(self, context: Context, state: StoredState, fleet: Fleet, sequencer: Sequencer) -> None:
         self.proposal: Proposal | None = None
         self.is_due = False
+        self.is_storing = False
+        """A transaction with a new split is in flight, so its proposal must stay."""
         self._context = context
         self._state = state
         self._fleet = fleet
@@ -62,16 +65,18 @@ class Revisions:
     ) -> RevisionProgress:
         """Raises `ConflictError`, and drops the proposal, if the revision cannot work."""
         settings = self._state.settings
-        proposal = Proposal(attempt_id, create_revision(self._context.initial_manifest, manifest))
+        revision = create_revision(self._context.initial_manifest, manifest)
+        proposal = Proposal(attempt_id, revision, manifest.has_new_split)
         if proposal.revision == settings.revision:
             return RevisionProgress(settings.revision_step)
         if manifest.revision != (number := get_revision_number(settings.revision)) + 1:
             raise ConflictError(f"another update has stored revision {number}; repeat the command")
+        check_split_kept(self._context.manifest, manifest)
         if self.proposal not in (None, proposal) and (self.is_due or not self._is_automatic):
             raise ConflictError("another update is in progress; repeat the command in a few seconds")
         self.proposal, self._proposed_manifest, self._is_automatic = proposal, manifest, is_automatic
         self._request_time = self._context.get_time()
-        if self.is_due:
+        if self.is_due or self.is_storing:
             return RevisionProgress()
         try:
             waiting_workers = self._check_holders(proposal) if is_automatic else self._check_workers(proposal)
@@ -89,8 +94,27 @@ class Revisions:
     def handle_tick(self) -> None:
         """A due revision that waits behind a pending rollback also ends with its client."""
         can_expire = not self.is_due or self._state.get_pending_rollback() is not None
-        if can_expire and self._context.get_time() - self._request_time > TIMEOUTS.demotion_s:
+        timeout_s = TIMEOUTS.trend_s if self.proposal and self.proposal.is_split else TIMEOUTS.demotion_s
+        if can_expire and not self.is_storing and self._context.get_time() - self._request_time > timeout_s:
             self.proposal, self.is_due = None, False
+
+    def cancel_proposal(self, manifest: JobManifest, attempt_id: int) -> RevisionProgress:
+        """The result has a `step` if the revision is stored, and a `held_step` while that is unknown."""
+        settings = self._state.settings
+        if create_revision(self._context.initial_manifest, manifest) == settings.revision:
+            return RevisionProgress(settings.revision_step)
+        if get_revision_number(settings.revision) > (manifest.revision or 0):
+            raise ConflictError("a later update has been stored")
+        if self.proposal is not None and self.proposal.proposal_id == attempt_id:
+            if self.is_storing:
+                return RevisionProgress(held_step=self._state.head + 1)
+            self.proposal = None
+        return RevisionProgress()
+
+    def start_storing(self) -> bool:
+        """Return whether a new split's transaction may store the proposal."""
+        self.is_storing = not self._rejects_queued_batches()
+        return self.is_storing
 
     def add_revision(self, draft: Draft) -> bool:
         """Call it only while `is_due`."""
@@ -99,12 +123,12 @@ class Revisions:
             self.is_due = False
             return False
         add_settings(draft, state, revision=proposal.revision, revision_step=state.head + 1)
-        draft.on_applied.append(self._handle_applied)
+        draft.on_applied.append(self.report_revision)
         return True
 
     def check_schema_settled(self) -> None:
         """A batch that is valid now would run with the revision that is being stored."""
-        if self.is_due and self._may_reject_batches():
+        if (self.is_due or self.is_storing) and self._may_reject_batches():
             raise BackpressureError("an update is changing the batch schema")
 
     def can_change_results(self) -> bool:
@@ -112,7 +136,7 @@ class Revisions:
         changes = describe_changes(self._context.manifest, self._proposed_manifest)
         return not all(line.startswith(_OPERATIONAL_CHANGES) for line in changes)
 
-    def _handle_applied(self) -> None:
+    def report_revision(self) -> None:
         context, settings = self._context, self._state.settings
         changes = "; ".join(describe_changes(context.manifest, self._proposed_manifest))
         self.proposal, self.is_due = None, False
@@ -126,11 +150,12 @@ class Revisions:
 
     def _count_queued_batches(self) -> int:
         state = self._state
-        accepted_count = state.tail - state.head + sum(map(len, state.list_retrained_ranges()))
+        queued_count = sum(batch.row_count > 0 for batch in state.batches.values())
+        accepted_count = queued_count + sum(map(len, state.list_retrained_ranges()))
         return accepted_count + self._sequencer.count_waiting_batches()
 
     def _rejects_queued_batches(self) -> bool:
-        return self._count_queued_batches() > 0 and self._may_reject_batches()
+        return self._may_reject_batches() and self._count_queued_batches() > 0
 
     def _may_reject_batches(self) -> bool:
         return not accepts_schema(self._proposed_manifest.batch_schema, self._context.manifest.batch_schema)

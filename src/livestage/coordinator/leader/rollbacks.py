@@ -140,6 +140,10 @@ class Rollbacks:
             raise InvalidInputError(
                 f"version = {request.version}: the log was trimmed up to step {base_step}"
             )
+        if request.version < (split_step := state.settings.split_step):
+            raise InvalidInputError(
+                f"version = {request.version}: the job has a new split from step {split_step}"
+            )
         bounds = [
             request.version,
             *(step for first, last in ranges for step in (first - 1, last)),

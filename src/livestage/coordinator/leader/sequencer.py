@@ -153,13 +153,24 @@ class Sequencer:
         self._append_batch(record, memoryview(entry.batch), [])
         return True
 
+    def submit_empty_batch(self, producer: str) -> int:
+        """Return its step, or 0 if no batch can be added now. It may exceed `max_pending_batches`."""
+        if self._inheritances or self._is_step_reserved:
+            return 0
+        sequence, digest = self.get_last_sequence(producer) + 1, compute_secure_digest(EMPTY_BATCH)
+        self._append_batch(
+            BatchRecord(self._last_step + 1, digest, 0, producer, sequence), memoryview(EMPTY_BATCH), []
+        )
+        return self._last_step
+
     def get_last_sequence(self, producer: str) -> int:
         """Unlike the stored number, it includes the batches that wait."""
         return self._last_batches[producer].sequence if producer in self._last_batches else 0
 
     def count_waiting_batches(self) -> int:
-        """Count the batches after the tail, which are being replicated."""
-        return self._last_step - self._state.tail - self._is_step_reserved
+        """Count the batches with rows after the tail, which are being replicated."""
+        steps = range(self._state.tail + 1, self._last_step + 1)
+        return sum(self._batches[step].record.row_count > 0 for step in steps)
 
     def count_queued_batches(self, producer: str) -> int:
         return sum(batch.record.producer == producer for batch in self._batches.values())

@@ -94,6 +94,8 @@ def collect_facts(
         backup_due_time=None if backup is None else backup.compute_due_time(context.manifest.state_bytes),
         needs_upgrade=context.job.needs_upgrade,
         revision_step=state.settings.revision_step,
+        split_step=state.settings.split_step,
+        is_split_pending=leader.splits.is_holding,
         is_earlier_revision_needed=any(
             (worker.report.base_version if worker.report else 0) < state.settings.revision_step - 1
             for stage in fleet.stages
@@ -203,7 +205,9 @@ def is_step_due(leader: Leader) -> bool:
     """Return whether the next step should commit once it has a batch: the job is not starting or paused."""
     state = leader.state
     is_paused = state.settings.pause_step is not None and state.settings.pause_step <= state.head + 1
-    return not (is_paused or (state.head == 0 and leader.fleet.get_short_stages()))
+    return not (
+        is_paused or leader.splits.is_holding or (state.head == 0 and leader.fleet.get_short_stages())
+    )
 
 
 def _end_offline_migration(leader: Leader, migration: MigrationStatus) -> MigrationStatus:

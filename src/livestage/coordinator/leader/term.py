@@ -32,6 +32,7 @@ from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.leader.rollbacks import Rollbacks
 from livestage.coordinator.leader.sequencer import Sequencer
 from livestage.coordinator.leader.slow_steps import is_step_slow
+from livestage.coordinator.leader.splits import Splits
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.leader.views import Views
@@ -67,6 +68,7 @@ class Leader:
         replica: LogReplica,
         on_stored: Callable[[StoredState], None],
         on_conflict: Callable[[], None],
+        on_split: Callable[[], None],
     ) -> None:
         self.phase = TermPhase.LEADING if state.head else TermPhase.STARTING
         context.set_revision(state.settings.revision)
@@ -83,6 +85,7 @@ class Leader:
         self.tickets = TicketIssuer(context, state)
         self.controls = Controls(context, state, self.fleet, self.committer.discard_votes)
         self.revisions = Revisions(context, state, self.fleet, self.sequencer)
+        self.splits = Splits(context, state, self.fleet, self.clock, self.sequencer, self.revisions, on_split)
         self._retrainer = Retrainer(context, state, self.sequencer, self.log_reader)
         self.compute_upgrade = ComputeUpgrade(context, state, self.fleet, self.revisions)
         self.rollbacks = Rollbacks(context, state, self.fleet, self._retrainer)
@@ -269,6 +272,8 @@ class Leader:
             self.controls.add_command(draft)  # A worker that reports falsely can still be revoked.
             self.tickets.add_tickets(draft)
             return
+        if self.splits.add_commit(draft):
+            return
         proposers = [self._add_commit, self._add_membership_change][:: -1 if self._was_commit_last else 1]
         any(
             propose(draft)
@@ -453,6 +458,7 @@ class Leader:
         if self.phase is not TermPhase.LEADING or self.assignments.layouts.is_first_layout_missing:
             return
         last_step = self.compute_upgrade.limit_steps(get_last_runnable_step(self.state, self.context.job))
+        last_step = self.splits.limit_steps(last_step)
         while (
             (step := self.clock.runnable_step + 1) <= last_step
             and self.throttle.get_listing_wait(self.state.head) <= 0

@@ -228,6 +228,7 @@ class Views:
             revocation_tag=sign_revocations(state.settings.revoked, self._context.revocation_key).tag,
             revision=state.settings.revision,
             revision_step=state.settings.revision_step,
+            split_step=state.settings.split_step,
             proposal=self._revisions.proposal,
             rollback=None if stage is None else self._rollback,
             is_step_slow=own.is_step_slow,

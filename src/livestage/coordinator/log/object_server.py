@@ -79,13 +79,15 @@ class ObjectServer:
 
     def handle_commit_request(self, sender: str, request: CommitRequest) -> None:
         def send_commits(records: list[CommitRecord] | LivestageError) -> None:
-            if isinstance(records, list):
+            if isinstance(records, list) and all(request.stage < len(item.results) for item in records):
                 commits = tuple(record.get_stage_commit(request.stage) for record in records)
                 response = CommitResponse(request.stage, self._log.first_step, commits)
                 self._context.environment.send(sender, response)
 
         if self._find_stage(sender) == request.stage:
-            first_step = max(request.first_step, self._log.first_step)
+            first_step = max(
+                request.first_step, self._log.first_step, self._copy.get_state().settings.split_step
+            )
             self._log.read_records(first_step, request.last_step, send_commits)
 
     def handle_read_request(self, sender: str, request: ReadRequest, is_membership_current: bool) -> None:
@@ -110,7 +112,7 @@ class ObjectServer:
         is_permitted = sender in self._context.peer_names or (
             is_batch
             and is_membership_current
-            and self._find_stage(sender) in (0, self._context.job.stage_count - 1)
+            and self._find_stage(sender) in (0, self._copy.count_stages() - 1)
         )
         if not (is_permitted and request.offset >= 0 and 0 < request.length <= MAX_REQUEST_SIZE):
             send_range(None)
