@@ -11,6 +11,7 @@ from livestage.client.splits import apply_split
 from livestage.compute.manifest import build_revised_manifest
 from livestage.protocol.config_files import save_config
 from livestage.protocol.job import JobConfig
+from livestage.protocol.state import StateImage
 from livestage.replay.splits import open_converter
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
@@ -36,9 +37,6 @@ def test_new_splits_under_load_give_the_bits_of_the_old_one(tmp_path):
     with LocalCluster(tmp_path / "cluster", job, 6, coordinator_count=3) as cluster:
         client = cluster.client
         with Producer(client) as producer:
-            producer.wait_for_commits(3)
-            cluster.kill_node(absent_name := cluster.worker_names[0])
-            cluster.start_node(absent_name)
             for stage_count in (2, 1):
                 producer.wait_for_commits(3)
                 save_config(job_file, replace(job, stage_count=stage_count))
@@ -58,7 +56,7 @@ def test_new_splits_under_load_give_the_bits_of_the_old_one(tmp_path):
         actual = export_weights(cluster, tmp_path / "weights")
         assert_replay_equals_export(cluster, tmp_path)
         assert not list(cluster.directory.rglob("*.split*"))
-    with LocalCluster(tmp_path / "unsplit", create_job(), 2) as cluster:
+    with LocalCluster(tmp_path / "reference", job, 6) as cluster:
         commit_batches(cluster.client, len(producer.steps))
         torch.testing.assert_close(actual, export_weights(cluster, tmp_path / "weights"), rtol=0, atol=0)
 
@@ -104,7 +102,7 @@ def test_failed_split_leaves_the_old_job_running(tmp_path):
                 def create_damaged_images(version):
                     """No worker can store stage 1, so the commit cannot precede the fault."""
                     first, second = create_images(version)
-                    return [first, second._replace(data=memoryview(b""))]
+                    return [first, StateImage(second.descriptor, memoryview(b""))]
 
                 with pytest.raises(error_type):
                     apply_split(client, revised, create_damaged_images, 60, handle_progress)

@@ -153,7 +153,7 @@ def test_shards_holders_and_precision_change_under_load_and_a_bad_update_changes
         assert "cannot run the revision: the stored state does not fit" in job.update(
             options={"optimizer": "Adam"}, exit_code=1
         )
-        assert "only a successor job" in job.update(stage_count=1, exit_code=1)
+        assert "only a successor job" in job.update(seed=1, exit_code=1)
         assert "config.holders_per_stage: 2 -> 3" in job.update("--dry-run", holders_per_stage=3)
         status = client.get_status()
         assert (status.revision, status.generation) == (0, 0)

@@ -28,6 +28,7 @@ class SplitConverter:
         self.snapshot = snapshot
         self._manifest = relocate_initial_snapshot(manifest, snapshot)
         self._executors = executors
+        executors.open_executor(self._manifest, 0)  # A template ends with the thread that has started it.
 
     def create_images(self) -> list[StateImage]:
         stages = range(self._manifest.config.stage_count)

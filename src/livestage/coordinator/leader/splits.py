@@ -71,7 +71,8 @@ class Splits:
     @property
     def is_holding(self) -> bool:
         """Whether training waits for the client."""
-        return (attempt := self._get_attempt()) is not None and attempt.step == self._state.head + 1
+        attempt, step = self._get_attempt(), self._state.head + 1
+        return attempt is not None and attempt.step == step and self._is_reserved(step)
 
     def limit_steps(self, last_step: int) -> int:
         attempt = self._get_attempt()
@@ -139,6 +140,9 @@ class Splits:
             self._attempt = None
         return self._attempt
 
+    def _is_reserved(self, step: int) -> bool:
+        return step in self._state.batches and self._state.batches[step].producer == SPLIT_PRODUCER
+
     def _check_job(self, attempt: _Attempt, held_step: int) -> None:
         state, pause_step = self._state, self._state.settings.pause_step
         if held_step not in (0, attempt.step):
@@ -147,14 +151,16 @@ class Splits:
             raise ConflictError("a new split needs a job that has committed a step, and has been upgraded")
         if state.get_active_rollback() is not None or state.head < state.settings.last_skipped_step:
             raise ConflictError("a rollback is in progress; repeat the command when it has ended")
+        if 0 < attempt.step <= state.tail and not self._is_reserved(attempt.step):
+            raise ConflictError(f"a rollback has taken step {attempt.step}; repeat the command")
         step = attempt.step or self._find_queued_step() or state.tail + 1
         if pause_step is not None and max(pause_step, state.head + 1) < step:
             raise ConflictError("the paused job has queued batches, which a new split follows; resume it")
 
     def _find_queued_step(self) -> int | None:
         """An earlier attempt can have left one that no view has listed."""
-        steps = (step for step, batch in self._state.batches.items() if batch.producer == SPLIT_PRODUCER)
-        return min((step for step in steps if step > self._clock.runnable_step), default=None)
+        steps = range(self._clock.runnable_step + 1, self._state.tail + 1)
+        return next(filter(self._is_reserved, steps), None)
 
     def _reserve_step(self) -> int:
         """Return 0 while the queue is full."""
