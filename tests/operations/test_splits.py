@@ -8,10 +8,11 @@ from msgspec.structs import replace
 
 from livestage.client import ConflictError
 from livestage.client.splits import apply_split
-from livestage.compute.manifest import build_revised_manifest
+from livestage.compute.manifest import build_manifest, build_revised_manifest
 from livestage.protocol.config_files import save_config
 from livestage.protocol.job import JobConfig
 from livestage.protocol.state import StateImage
+from livestage.provisioning.fleet_config import WorkerSettings
 from livestage.replay.splits import open_converter
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
@@ -140,3 +141,14 @@ def test_new_tensors_need_the_option_and_none_is_lost(tmp_path):
         cluster.wait_for_status(lambda status: status.halt)
         run_command("recover", cluster=cluster)
         assert_replay_equals_export(cluster, tmp_path)
+
+
+def test_split_whose_stage_exceeds_max_disk_mb_is_refused(tmp_path):
+    job = create_job(stage_count=3)
+    largest_bytes = max(stage.state_bytes for stage in build_manifest(job).stages)
+    settings = WorkerSettings(max_disk_mb=2.3 * largest_bytes / 1e6)
+    save_config(job_file := tmp_path / "job.toml", replace(job, stage_count=1))
+    with LocalCluster(tmp_path / "cluster", job, 6, worker_settings=settings) as cluster:
+        commit_batches(cluster.client, 1)
+        assert "max_disk_mb" in run_command("update", job_file, cluster=cluster, exit_code=1).stderr
+        commit_batches(cluster.client, 1)

@@ -27,14 +27,14 @@ class TemplateInstallations:
         core_count: int,
         revision: Revision | None,
         save_revision: Callable[[Revision], None],
-        fixed_refusal: str | None,
+        check_limits: Callable[[JobManifest], str | None] | None,
     ) -> None:
-        """Starts the template of `revision`. `fixed_refusal` applies to every revision."""
+        """Starts the template of `revision`. `check_limits` returns why a manifest does not fit."""
         self.current = revision
         self._manifest = manifest
         self._core_count = core_count
         self._save_revision = save_revision
-        self._fixed_refusal = fixed_refusal
+        self._check_limits = check_limits or (lambda manifest: None)
         self._saved_revision = revision
         self._proposal: Proposal | None = None
         self._lock = threading.Lock()
@@ -68,7 +68,7 @@ class TemplateInstallations:
             template = self._get_template(revision)
         except TemplateRefusalError as error:  # A later revision may name another `python`.
             return str(error)
-        return template.wait_for_refusal() or self._fixed_refusal
+        return template.wait_for_refusal() or self._check_limits(apply_revision(self._manifest, revision))
 
     def start_standby(self, revision: Revision, stage: int) -> None:
         self._create_standby(revision, stage)

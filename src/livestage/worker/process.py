@@ -52,7 +52,7 @@ def run_worker(config: WorkerConfig, startup_drain: StartupDrain) -> int:
         core_count,
         read_revision(file_system),
         partial(write_revision, file_system),
-        _check_disk_limit(config, manifest),
+        partial(_check_disk_limit, config),
     )
     with contextlib.closing(installations), lock_directory(data_directory):
         refusal = installations.find_refusal(installations.current)
