@@ -49,6 +49,8 @@ class Node:
         self.sync_s = generator.uniform(0.001, 0.008)
         self.disk_slowdown = 1.0
         self.compute_slowdown = 1.0
+        self.reply_delay_s = 0.0
+        """From the end of an executor call to its callback. Only a queued call runs meanwhile."""
         self.has_faulty_processor = False
         self.unix_offset_s = 1.8e9
         self.last_pin_request_s = 0.0
@@ -213,4 +215,7 @@ class Process:
         queue.popleft()
         if queue:
             self._schedule_function(lane, queue)
-        self.run(callback, (result,))
+        if lane is Lane.COMPUTE and self.node.reply_delay_s:
+            self.call_later(self.node.reply_delay_s, callback, result)
+        else:
+            self.run(callback, (result,))

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import pytest
 
@@ -22,14 +22,29 @@ from tests.simulation.supervision import SimulatedExecutor
 TOKENS_PER_ROW = 16
 _STATE_BYTES, _GRADIENT_BYTES, _TOKEN_BYTES = 1.5e9, 23e6, 2624
 _CHUNK_COUNT = 73
-_FORWARD_S, _BACKWARD_S, _PIECES_S, _SUMS_S, _LOAD_S, _UPDATE_S = 0.0027, 0.0033, 0.087, 0.043, 0.156, 0.084
-_TOKEN_S = 0.000197
-"""What a token adds to its forward pass, to its backward pass and to its shard's pieces."""
+
+
+class CallDurations(NamedTuple):
+    forward_s: float = 0.0027
+    backward_s: float = 0.0033
+    pieces_s: float = 0.087
+    sums_s: float = 0.043
+    load_s: float = 0.156
+    update_s: float = 0.084
+    token_s: float = 0.000197
+    """What a token adds to its forward pass, to its backward pass and to its shard's pieces."""
+    reply_s: float = 0.0
+    """See `Node.reply_delay_s`."""
+
+
+ZEN5_DURATIONS = CallDurations(0.0027, 0.003, 0.1, 0.03, 0.121, 0.009, 0.00012, 0.002)
+"""Fitted to the traces of 240 machines in journal/step-latency.md."""
 
 
 class _TimedExecutor(SimulatedExecutor):
-    def __init__(self, *arguments: Any, page_fault_s: float) -> None:
+    def __init__(self, *arguments: Any, durations: CallDurations, page_fault_s: float) -> None:
         super().__init__(*arguments)
+        self._durations = durations
         self._page_fault_s = page_fault_s
         self._open_token_counts: Counter[tuple[int, int | None]] = Counter()
         """By step and shard, the tokens whose activations are in memory."""
@@ -41,38 +56,41 @@ class _TimedExecutor(SimulatedExecutor):
         new_count = max(0.0, self._open_token_counts.total() - self._peak_token_count)
         self._peak_token_count += new_count
         fault_s = self._page_fault_s * new_count
-        self._add_time(_FORWARD_S + _TOKEN_S * self._count_microbatch_tokens() + fault_s)
+        self._add_time(self._durations.forward_s + self._compute_tokens_s(1) + fault_s)
         return output
 
     def backward(self, index: int, gradient: Buffer) -> Buffer:
         output = super().backward(index, gradient)
-        self._add_time(_BACKWARD_S + _TOKEN_S * self._count_microbatch_tokens())
+        self._add_time(self._durations.backward_s + self._compute_tokens_s(1))
         return output
 
     def compute_piece(self, slice_index: int) -> Buffer:
         piece = super().compute_piece(slice_index)
-        token_count = len(self._step.shards[self._shard].backward_digests) * self._count_microbatch_tokens()
+        tokens_s = self._compute_tokens_s(len(self._step.shards[self._shard].backward_digests))
         if slice_index == self._spec.slice_count - 1:
             del self._open_token_counts[self._spec.step, self._shard]
-        self._add_time((_PIECES_S + _TOKEN_S * token_count) / self._spec.slice_count)
+        self._add_time((self._durations.pieces_s + tokens_s) / self._spec.slice_count)
         return piece
 
     def sum_pieces(self, slice_index: int, pieces: Sequence[Buffer]) -> Buffer:
         payload = super().sum_pieces(slice_index, pieces)
-        self._add_time(_SUMS_S * len(pieces) / self._spec.slice_count)
+        self._add_time(self._durations.sums_s * len(pieces) / self._spec.slice_count)
         return payload
 
     def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
         reduction = super().load_sum(slice_index, payload)
-        self._add_time(_LOAD_S / self._spec.slice_count)
+        self._add_time(self._durations.load_s / self._spec.slice_count)
         return reduction
 
     def apply(self, total: Reduction) -> bytes:
         for key in [key for key in self._open_token_counts if key[0] <= self._spec.step]:
             del self._open_token_counts[key]  # A shard that no commit waited for can be unfinished.
         digest = super().apply(total)
-        self._add_time(_UPDATE_S)
+        self._add_time(self._durations.update_s)
         return digest
+
+    def _compute_tokens_s(self, microbatch_count: int) -> float:
+        return self._durations.token_s * (microbatch_count * self._count_microbatch_tokens())
 
     def _count_microbatch_tokens(self) -> float:
         return TOKENS_PER_ROW * self._spec.row_count / self._spec.microbatch_count
@@ -90,6 +108,7 @@ class ReferenceFleet:
     round_trip_s: float = 0.01
     page_fault_s: float = 0.0
     """What a token adds to its forward pass if the executor has never kept as many activations."""
+    durations: CallDurations = CallDurations()
 
 
 @contextlib.contextmanager
@@ -113,11 +132,12 @@ def create_reference_simulation(seed: int, fleet: ReferenceFleet, **changes: Any
         retained_record_bytes=shape.state_bytes,
     )
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(cluster, "SimulatedExecutor", partial(_TimedExecutor, page_fault_s=fleet.page_fault_s))
+        create_executor = partial(_TimedExecutor, durations=fleet.durations, page_fault_s=fleet.page_fault_s)
+        patch.setattr(cluster, "SimulatedExecutor", create_executor)
         patch.setattr(schedule, "_SLICE_BYTES", math.ceil(schedule._SLICE_BYTES / scale * 16))
         patch.setattr(executor, "GRADIENT_PART_BYTES", round(_GRADIENT_BYTES / 32 / scale))
         with create_simulation(seed, replace(settings, **changes)) as simulation:
             simulation.cluster.network.payload_scale = scale
             for node in simulation.cluster.network.nodes.values():
-                node.latency_s = fleet.round_trip_s / 4
+                node.latency_s, node.reply_delay_s = fleet.round_trip_s / 4, fleet.durations.reply_s
             yield simulation
