@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from livestage.protocol.digests import DIGEST_SIZE, Buffer, compute_digest, compute_stream_digest
-from livestage.protocol.records import Reduction, StageResult, StepSpec
+from livestage.protocol.records import REDUCTION_SIZE, Reduction, StageResult, StepSpec
 from livestage.protocol.revisions import get_revision_number
 from livestage.protocol.schedule import StagePass, can_overlap, get_pass, get_shard_microbatches
 from livestage.protocol.shards import join_output_digests
@@ -179,7 +179,7 @@ class HashExecutor:
     def sum_pieces(self, slice_index: int, pieces: Sequence[Buffer]) -> Buffer:
         is_valid = self._has_slice(slice_index) and len(pieces) == self._spec.shard_count
         self._require(is_valid, f"sum_pieces({slice_index}) of {len(pieces)} pieces")
-        is_finite = all(bytes(piece[:1]) != NON_FINITE_BATCH for piece in pieces)
+        is_finite = all(math.isfinite(Reduction.decode(piece[:REDUCTION_SIZE]).loss) for piece in pieces)
         fault, self.sum_fault = self.sum_fault, b""
         data = b"".join((b"sum%d %d" % (self._spec.step, slice_index), *pieces, fault))
         return self._compute_part(NORMAL_BATCH if is_finite else NON_FINITE_BATCH, data)
@@ -191,7 +191,7 @@ class HashExecutor:
         self._require(step is self._steps[0], f"load_sum({slice_index}) before the parent version exists")
         step.sum_digests[slice_index] = compute_digest(payload)
         step.has_gradient = len(step.sum_digests) == step.spec.slice_count
-        return self._create_reduction(step.sum_digests[slice_index], bytes(payload[:1]))
+        return Reduction.decode(payload[:REDUCTION_SIZE])
 
     def apply(self, total: Reduction) -> bytes:
         step = self._step
@@ -255,7 +255,9 @@ class HashExecutor:
     def _compute_part(self, kind: bytes, data: bytes) -> bytes:
         self._add_time(self._shape.step_compute_s * 0.05 / self._spec.shard_count / self._spec.slice_count)
         fault, self.output_fault = self.output_fault, b""
-        return kind + _repeat_digest(compute_digest(data + fault), GRADIENT_PART_BYTES)
+        digest = compute_digest(data + fault)
+        payload = kind + _repeat_digest(digest, GRADIENT_PART_BYTES)
+        return self._create_reduction(digest, kind).encode() + payload[REDUCTION_SIZE:]
 
     def _compute_output(self, data: bytes) -> bytes:
         self._add_time(self._shape.step_compute_s * 0.4 / self._spec.microbatch_count)

@@ -3,6 +3,9 @@
 from collections import defaultdict, deque
 from types import SimpleNamespace
 
+import pytest
+
+from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.messages import SUM_SHARD
 from livestage.protocol.records import LossMode, Reduction, StepPlan, StepSpec
 from livestage.worker import step_tasks
@@ -19,11 +22,30 @@ RESULTS = {
 }
 
 
-def test_last_holder_computes_pieces_ahead_of_sums_and_before_all_loads() -> None:
+def create_work() -> ShardWork:
     spec = StepSpec(1, b"", 2, StepPlan(2, LossMode.WHOLE_BATCH, 2, SLICE_COUNT), 1.0)
-    tasks, inputs, calls = deque(), defaultdict(create_streams), []
     context = SimpleNamespace(is_first_stage=True, is_last_stage=True)
-    work = ShardWork(context, StepOutputs(spec, 1, 0.0), inputs, create_streams()[0])
+    return ShardWork(context, StepOutputs(spec, 1, 0.0), defaultdict(create_streams), create_streams()[0])
+
+
+def test_reduction_adds_the_sums_in_slice_order_without_a_load() -> None:
+    work = create_work()
+    for index in reversed(range(SLICE_COUNT)):
+        work.add_part((SUM_SHARD, index), Reduction(index, 1.0 if index else 2.0**53).encode() + b"data")
+    assert work.compute_reduction() == Reduction(28.0, 2.0**53)
+    assert work.has_all_sums and not work.has_loaded_sums
+
+
+def test_sum_without_a_whole_reduction_is_corrupt() -> None:
+    work = create_work()
+    for index in range(SLICE_COUNT):
+        work.add_part((SUM_SHARD, index), Reduction().encode()[: 15 if index == 3 else None])
+    with pytest.raises(CorruptDataError, match="fewer than the 16 bytes"):
+        work.compute_reduction()
+
+
+def test_last_holder_computes_pieces_ahead_of_sums_and_before_all_loads() -> None:
+    work, tasks, calls = create_work(), deque(), []
     work.work, work.batch = Work((0,), (0, 2, 4, 6)), b""
     for index in work.work.slices:
         work.add_part((1, index), b"")
@@ -39,4 +61,4 @@ def test_last_holder_computes_pieces_ahead_of_sums_and_before_all_loads() -> Non
             work.add_part((SUM_SHARD, task.slice_index), b"")
         work.handle_task(SimpleNamespace(task=task, result=RESULTS[type(task)], duration_s=0.0))
     assert " ".join(calls[:12]) == "C0 C1 C2 C3 C4 S0 C5 C6 S2 C7 S4 S6"
-    assert work.is_finished and work.reduction == Reduction()
+    assert work.is_finished and work.has_loaded_sums

@@ -11,8 +11,9 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from livestage.protocol.digests import DIGEST_SIZE, Buffer
+from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.messages import SUM_SHARD, GradientPart
-from livestage.protocol.records import Reduction
+from livestage.protocol.records import REDUCTION_SIZE, Reduction
 from livestage.protocol.shards import ShardResult, SumResult, join_output_digests
 from livestage.protocol.streams import PayloadStream
 from livestage.worker import step_tasks
@@ -51,8 +52,6 @@ class ShardWork:
         self.batch: Buffer | None = None
         self.shard_results: dict[int, ShardResult] = {}
         self.sum_results: dict[int, SumResult] = {}
-        self.reduction: Reduction | None = None
-        """The stage's own, once all sums are loaded."""
         self._context = context
         self._outputs = outputs
         self._inputs = inputs
@@ -63,7 +62,7 @@ class ShardWork:
         """Those whose passes the executor has begun, and still holds."""
         self._started_slices: set[int] = set()
         self._unloaded_slices: list[int] = []
-        self._reductions: dict[int, Reduction] = {}
+        self._loaded_count = 0
         self.add_sums(sums)
 
     @property
@@ -71,9 +70,21 @@ class ShardWork:
         return len(self._sums) >= self._slice_count
 
     @property
+    def has_loaded_sums(self) -> bool:
+        return self._loaded_count == self._slice_count
+
+    @property
     def is_finished(self) -> bool:
         has_shards = all(map(self._is_computed, self.work.shards))
         return has_shards and self.sum_results.keys() >= set(self.work.slices)
+
+    def compute_reduction(self) -> Reduction:
+        """Return the stage's own from the start of each sum, so the other stages do not wait for the loads."""
+        sums = self._sums.payloads[: self._slice_count]
+        if min(map(len, sums)) < REDUCTION_SIZE:
+            raise CorruptDataError(f"a sum has fewer than the {REDUCTION_SIZE} bytes of its reduction")
+        reductions = (Reduction.decode(payload[:REDUCTION_SIZE]) for payload in sums)
+        return functools.reduce(Reduction.add, reductions, Reduction())
 
     def list_running_shards(self) -> list[int]:
         """Leave out a shard that waits for another, since its streams would delay that one's."""
@@ -123,11 +134,8 @@ class ShardWork:
             case step_tasks.SumPieces(slice_index):
                 payload, self.sum_results[slice_index] = event.result
                 self.add_part((SUM_SHARD, slice_index), payload)
-            case step_tasks.LoadSum(slice_index):
-                self._reductions[slice_index] = event.result
-                if len(self._reductions) == self._slice_count:
-                    reductions = (self._reductions[index] for index in range(self._slice_count))
-                    self.reduction = functools.reduce(Reduction.add, reductions, Reduction())
+            case step_tasks.LoadSum():
+                self._loaded_count += 1
 
     def discard_unverified_outputs(self, output_digests: bytes) -> None:
         """Keep the sums, and the streams that have their digest in the commit record's `output_digests`."""

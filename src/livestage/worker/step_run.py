@@ -132,7 +132,6 @@ class StepRun:
                 self._set_result(event.result)
             case _ if self.shards is not None:
                 self.shards.handle_task(event)
-                self._own_reduction = self.shards.reduction
             case RunPass() as task:
                 self._main.finish_pass(task, event.result)
             case FinishBackward():
@@ -146,12 +145,14 @@ class StepRun:
             self.start_task(task)
             if self._main.has_started_all:
                 self.start_task(FinishBackward())
+        if self._own_reduction is None and self.shards is not None and self.shards.has_all_sums:
+            self._own_reduction = self.shards.compute_reduction()
         if self._own_reduction is not None:
             self._pass_reductions(self._own_reduction)
         elif not self.spec.is_skipped:
             return
         has_total = self.commit is not None or self.outputs.is_complete(MAIN_STREAM)
-        is_complete = has_total and (self.shards is None or self.shards.is_finished)
+        is_complete = has_total and (self.shards is None or (self.shards.has_loaded_sums and self.shards.is_finished))
         self.phase = RunPhase.COMPLETE if is_complete else RunPhase.COMPUTING
 
     def apply_update(self) -> None:
