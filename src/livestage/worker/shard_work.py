@@ -74,6 +74,12 @@ class ShardWork:
         return self._loaded_count == self._slice_count
 
     @property
+    def awaits_forward(self) -> bool:
+        """Whether a forward pass has yet to start."""
+        shards = map(self._shards.get, self.work.shards)
+        return not all(shard and shard.passes.has_started_forward for shard in shards)
+
+    @property
     def is_finished(self) -> bool:
         has_shards = all(map(self._is_computed, self.work.shards))
         return has_shards and self.sum_results.keys() >= set(self.work.slices)

@@ -56,8 +56,8 @@ _MAX_QUEUED_CALLS = 3
 _BOTTLENECK_UTILIZATION = 0.7
 """While two steps overlap, a forward pass waits in each stage for the calls that are queued there.
 
-So a holder queues only one other call at a time, unless its executor is busy for more of the period than
-this, and must not wait for the event loop. See journal/overlapped-steps.md.
+So until its last one, a holder queues one other call at a time, unless its executor is busy for more of the
+period than this, and must not wait for the event loop. See journal/overlapped-steps.md.
 """
 
 
@@ -376,8 +376,9 @@ class Stepper:
             self._queue_calls(run, shards.take_forward_call, _MAX_QUEUED_CALLS)
             if len(shards.work.shards) > 1:
                 break  # It stands in for other holders, so the commit waits for this step's calls.
+        is_forward_due = self.early_run is not None and any(shards.awaits_forward for _, shards in runs)
+        limit = 1 + self._is_bottleneck if is_forward_due else _MAX_QUEUED_CALLS
         for run, shards in runs:
-            limit = _MAX_QUEUED_CALLS if self.early_run is None else 1 + self._is_bottleneck
             self._queue_calls(run, partial(shards.take_call, has_parent=run is not self.early_run), limit)
 
     def _queue_calls(self, run: StepRun, take_call: Callable[[], StepTask | None], limit: int) -> None:
