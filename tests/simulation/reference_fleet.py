@@ -4,7 +4,7 @@ import contextlib
 import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -108,7 +108,7 @@ class ReferenceFleet:
     round_trip_s: float = 0.01
     page_fault_s: float = 0.0
     """What a token adds to its forward pass if the executor has never kept as many activations."""
-    durations: CallDurations = CallDurations()
+    durations: CallDurations = field(default_factory=CallDurations)
 
 
 @contextlib.contextmanager

@@ -139,4 +139,4 @@ class StageExecutor(Protocol):
         """Return the encoded sum of all shards' pieces, given in shard order."""
 
     def load_sum(self, slice_index: int, payload: Buffer) -> Reduction:
-        """Keep a sum for `apply`, and return the `Reduction` that it starts with. These add in slice order."""
+        """Keep a sum for `apply`, and return the `Reduction` at its start. These add in slice order."""

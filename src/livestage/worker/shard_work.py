@@ -85,7 +85,7 @@ class ShardWork:
         return has_shards and self.sum_results.keys() >= set(self.work.slices)
 
     def compute_reduction(self) -> Reduction:
-        """Return the stage's own from the start of each sum, so the other stages do not wait for the loads."""
+        """Return the stage's own from the start of each sum, so that no other stage waits for the loads."""
         sums = self._sums.payloads[: self._slice_count]
         if min(map(len, sums)) < REDUCTION_SIZE:
             raise CorruptDataError(f"a sum has fewer than the {REDUCTION_SIZE} bytes of its reduction")

@@ -152,7 +152,9 @@ class StepRun:
         elif not self.spec.is_skipped:
             return
         has_total = self.commit is not None or self.outputs.is_complete(MAIN_STREAM)
-        is_complete = has_total and (self.shards is None or (self.shards.has_loaded_sums and self.shards.is_finished))
+        is_complete = has_total and (
+            self.shards is None or (self.shards.has_loaded_sums and self.shards.is_finished)
+        )
         self.phase = RunPhase.COMPLETE if is_complete else RunPhase.COMPUTING
 
     def apply_update(self) -> None:
