@@ -47,12 +47,16 @@ lists them, and shards keep the union. One case needed a further bit for each na
 A later stage repeats the assignment without the layer, so its own write must not count. `weight_norm` and `prune` need no special case: they assign the
 weight before they read it.
 
+A holder of a sharded step may run no pass, so its update cannot know what the passes read. An optimizer hook's assignment then committed as discarded, and halted every later step. The reads could travel in the gradient's sum,
+but depend on a process's caches. An update could restore the built value, which is wrong if the hook stays. So that update may assign no attribute.
+
 A snapshot shows what has changed, but not where. An observed attribute has its exact line. For a container or a global, the message has the line
 that mentions most of the path, which can be a read.
 
 ## Rows
 
-With 7 or 11 rows, a dimension that the count divides is the rows, so an operator's shapes tell whether it combines them. A finding must hold for both counts.
+With a prime number of rows that divides no other size, a dimension that the count divides is the rows, so an operator's shapes tell whether it combines them. A first pass lists the sizes.
+The first form took 7 and 11 rows, and needed a finding for both. It refused a linear layer of width 154, and missed `h @ (h.T @ h)` at a width of 7 or 11.
 
 The first draft reported every combination. That refused, with shards, a module that returns its own loss, and a logged mean. Now a result without rows is
 only marked, and counts once it reaches a tensor with rows or another stage. It also attributed PyTorch's own reads to the caller, so that
@@ -66,10 +70,14 @@ A branch on a shape can reach code that `check` did not run. For a step with a n
 | Send passes with 7 and 11 rows through the pipeline | Payloads must be equal among holders, and "new" is a property of a process |
 | Build all stages in one worker | Minutes for a large model |
 | Shapes alone, with the step's row count | With 4 rows, a width of 8 looks like rows, and a length of 4 halts a correct job |
-| Follow the row dimension from the inputs | Chosen. It is kept for each storage as the extent of that dimension, so views need no rule |
+| Each stage follows the rows from its inputs | Built, and repaired twice. A later stage must know where its inputs have the rows. It first guessed, which missed time-major inputs. Then `check` stored each input's layout, which missed rows flattened between two other dimensions, and every upgraded job, since that has no trial. An operator that the tracking did not know also lost the rows with no error |
+| Halt if a layout is unknown | Every upgraded job with microbatches would halt |
+| The first stage runs the whole model on the meta device | `transformers` and PyTorch read masks, which would have no values |
+| The first stage runs the whole model with placeholders | Chosen. Only the batch shows where the rows are, and this is the audit of `check`, so the tracking and the manifest's layouts were deleted |
 
-That audit is an extra, discarded pass: some of PyTorch's composite operators choose other kernels under a dispatch mode, and holders must agree whether or not they
-ran it. It starts only from a first dimension, so it misses a new branch in a stage that receives time-major activations. The manual states that.
+A placeholder is an untouched mapping of zeros on the CPU. An operator that gets one takes its result's shape from the meta kernel, and computes nothing. Masks and positions stay real.
+The 40 small `transformers` configurations keep their outcomes: 37 pass, and the three mean scalers combine rows. A new shape costs the first stage 0.1 to 0.25 s of CPU time with their four layers (RWKV 0.7 s), and
+no other stage anything. A process's first audit also builds the model, and took 0.2 to 1 s. The costs grow with the layer count, and hardly with the width.
 
 The mean scalers of `transformers`' time series models give a series without observed values the batch's scale. They are audited unless their mask is a
 constant, so PatchTST without a mask keeps its microbatches.
@@ -104,9 +112,5 @@ It compared ordinary models with a plain PyTorch loop, on batches of varying siz
 |---|---|---|
 | A declared scratch value needs no check | The refusal of a feature hook recommends that declaration. `compute_loss` then got the last microbatch's features, and the update was off by 20%. The earlier guards had chosen one microbatch | The model object may hand nothing to a joined loss, and the loss's graph may not reach a forward pass |
 | Only the user's frames combine rows | A time-major `nn.TransformerEncoderLayer` in an `nn.Sequential` has no such frame | The outermost PyTorch layer is responsible |
-| An input with a gradient and the row count first has rows | A position embedding halted a step whose length equalled that count. After a frozen stage, no input has a gradient | Only the largest input is followed |
+| An input with a gradient and the row count first has rows | A position embedding halted a step whose length equalled that count. After a frozen stage, no input has a gradient | No stage follows its inputs: see "Rows" |
 | Comparing references is cheap | With a stored tokenizer, a tiny GPT's step took 1,041 ms of CPU time instead of 79, in one run | Over 1,024 items are not compared for each layer: 314 ms |
-
-A branch on a new shape escaped the audit in a stage with a time-major input. The previous stage could send the row dimension, but only its discarded audit pass knows that, and
-a payload must not depend on which shapes a process has seen. One microbatch for all such models would also refuse them with shards. So the manifest stores the dimension that `check` finds
-with 7 and 11 rows, and the audit follows the rows through a linear layer's flattening. The shape of an input that is already flattened does not show whether rows or positions vary faster, but the stage that flattened it knows. So `check` follows the rows' period in memory through each stage, and stores a character for each input of the next (`row_layouts`). That replaced the case for linear layers, and covers the smaller inputs. Assuming the order was not built, since a wrong guess halts a correct model whenever the length is a multiple of the row count. Sending the layout in the payload would also serve an upgraded job, which has no trial, but a replay runs no audit and must give the same bytes.

@@ -6,6 +6,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
+from livestage.compute.check.shape_audit import ShapeAudit
 from livestage.compute.manifest import build_manifest
 from livestage.compute.model import PipelineModel, load_model, split_sequential
 from livestage.protocol.job import BUILD_VERSION, COMPUTE_VERSION, JobConfig
@@ -79,8 +80,7 @@ def start_pipeline(job):
     manifest = build_manifest(job)
     config = replace(manifest.config, microbatch_count=manifest.microbatch_count)
     pipeline = LocalPipeline(config, min_microbatch_rows=manifest.min_microbatch_rows)
-    for executor, layouts in zip(pipeline.executors, manifest.row_layouts or (), strict=False):
-        executor.row_layouts = layouts
+    pipeline.executors[0].check_rows = ShapeAudit(config).check_rows
     return pipeline
 
 

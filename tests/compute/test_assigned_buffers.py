@@ -15,7 +15,7 @@ from tests.compute.split_jobs import BATCHES, create_job
         (create_job(models.AnnealingHook, module_class="WithFirst", layer="Gate"), "temperature before"),
         (
             create_job(models.LateAnnealingHook, 2, 2, module_class="WithFirst", layer="Gate"),
-            "temperature before",
+            r"update of a step with shards assigns module\.first\.temperature",
         ),
         (create_job(module_class="WithFirst", layer="AnnealedGate"), "temperature before"),
         (create_job(models.AliasedHistory), r"compute_loss changes model\.epochs"),

@@ -1,6 +1,8 @@
 """The contract's rule 'rows' finds code that can combine rows, and keeps ordinary code's microbatches."""
 
+import itertools
 import random
+import resource
 
 import numpy as np
 import pytest
@@ -9,11 +11,13 @@ from msgspec.structs import replace
 from torch import nn
 from torch.nn import functional
 
+from livestage.compute.check.shape_audit import ShapeAudit
 from livestage.compute.executor_factory import create_stage_executor
 from livestage.compute.manifest import build_manifest
 from livestage.compute.model import PipelineModel, split_sequential
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.composed import assert_equals_unsplit, create_job, start_pipeline
+from tests.compute.pipeline import LocalPipeline
 
 WIDTH, EXAMPLE_LENGTH, ROW_COUNT = 8, 6, 16
 LINE = r"\(test_row_rule\.py:\d+\)"
@@ -246,7 +250,21 @@ class SmallInputModel(FunctionModel):
     build_unsplit = TimeMajorModel.build_unsplit
 
 
-LAYOUT_MODELS = [TimeMajorModel, FlattenedModel, AlternatingModel, SmallInputModel]
+class EnclosedModel(FunctionModel):
+    """The first stage flattens the rows between the length and the features."""
+
+    class Input(nn.Linear):
+        def forward(self, values):
+            return super().forward(values).transpose(0, 1).flatten(), torch.arange(values.shape[1])
+
+    class Layer(FunctionLayer):
+        def forward(self, arguments):
+            return super().forward(arguments[0].view(len(arguments[1]), -1, WIDTH).transpose(0, 1))
+
+    build_unsplit = TimeMajorModel.build_unsplit
+
+
+LAYOUT_MODELS = [TimeMajorModel, FlattenedModel, AlternatingModel, SmallInputModel, EnclosedModel]
 
 
 @pytest.mark.parametrize("length", [9, 12])
@@ -258,17 +276,18 @@ def test_branch_on_a_new_shape_halts_with_another_input(model, length):
         pipeline.run_step(create_batch(length))
 
 
-UNKNOWN_LAYOUT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no trial has run")
-
-
-@pytest.mark.parametrize(
-    "model", [FrozenStartModel, TimeMajorModel, pytest.param(FlattenedModel, marks=UNKNOWN_LAYOUT)]
-)
-def test_branch_on_a_new_shape_halts_in_an_upgraded_job(model):
-    pipeline = start_pipeline(create_job(model, name="mean", min_length=EXAMPLE_LENGTH + 1))
-    for executor in pipeline.executors:
-        executor.row_layouts = None
-    pipeline.run_step(create_batch(5))
+@pytest.mark.parametrize("model", [FrozenStartModel, TimeMajorModel, FlattenedModel])
+@pytest.mark.parametrize("min_length", [0, EXAMPLE_LENGTH + 1])
+def test_branch_on_a_new_shape_halts_in_an_upgraded_job(model, min_length):
+    """No trial has run the model that combines rows."""
+    manifest = replace(
+        build_manifest(create_job(model)), config=create_job(model, name="mean", min_length=min_length)
+    )
+    pipeline = LocalPipeline(manifest.config)
+    pipeline.executors[0] = create_stage_executor(manifest, 0, is_replaying=False)
+    pipeline.executors[0].initialize()
+    if min_length:
+        pipeline.run_step(create_batch(5))
     with pytest.raises(InvalidInputError, match="rule 'rows'"):
         pipeline.run_step(create_batch(9))
 
@@ -281,11 +300,52 @@ def test_independent_rows_of_another_input_halt_at_no_length(tmp_path, model, na
     assert_equals_unsplit(pipeline, [create_batch(length) for length in (1, 2, 4, 8, 9)], tmp_path)
 
 
-@pytest.mark.parametrize(("model", "expected"), [*zip(LAYOUT_MODELS, ["1", "0-", "a-", "01"], strict=True)])
-def test_executor_of_a_worker_gets_the_row_layouts(model, expected):
-    manifest = build_manifest(create_job(model))
-    layouts = [create_stage_executor(manifest, stage, False).row_layouts for stage in range(3)]
-    assert layouts == ["", expected, "0"]
+class SizedModel(FunctionModel):
+    """The middle layer has `min_length` features, and can combine the rows of a large microbatch."""
+
+    class Layer(nn.Linear):
+        def forward(self, values):
+            return super().forward(values - values.mean(0) if len(values) > 32 else values)
+
+    class CovarianceLayer(nn.Linear):
+        def forward(self, values):
+            hidden = super().forward(values)
+            return hidden @ (hidden[:, 0].T @ hidden[:, 0])
+
+    def build_unsplit(self):
+        layer = (self.CovarianceLayer if self.name == "covariance" else self.Layer)(WIDTH, self.min_length)
+        return nn.Sequential(nn.Linear(WIDTH, WIDTH), layer, nn.Linear(self.min_length, 1))
+
+
+@pytest.mark.parametrize("width", [153, 154, 7 * 11 * 13])
+def test_linear_layer_of_any_width_keeps_the_microbatches(width):
+    assert build_manifest(create_job(SizedModel, min_length=width)).microbatch_count == 4
+
+
+@pytest.mark.parametrize("width", [7, 11, 154])
+def test_no_width_hides_a_product_over_the_rows(width):
+    assert build_manifest(create_job(SizedModel, name="covariance", min_length=width)).microbatch_count == 1
+
+
+def test_branch_on_a_larger_row_count_halts():
+    pipeline = start_pipeline(create_job(SizedModel, min_length=WIDTH))
+    pipeline.run_step(create_batch())
+    with pytest.raises(InvalidInputError, match=f"rule 'rows': mean .*{LINE}"):
+        pipeline.run_step({name: np.concatenate([item] * 9) for name, item in create_batch().items()})
+
+
+class HugeModel(FunctionModel):
+    """It has 7 GB of weights."""
+
+    def build_stage(self, stage, stage_count):
+        widths = [WIDTH if stage == 0 else 1 << 13, *[1 << 13] * 9]
+        return nn.Sequential(*itertools.starmap(nn.Linear, itertools.pairwise(widths)))
+
+
+def test_audit_needs_no_memory_for_the_weights():
+    peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    assert ShapeAudit(create_job(HugeModel)).check_rows({"values": torch.zeros(4, 512, WIDTH)})
+    assert resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - peak_kib < 1 << 18
 
 
 class PositionModel(FunctionModel):
@@ -343,10 +403,8 @@ def test_audit_of_a_new_shape_changes_no_bit():
     for length in (5, 9, 5):
         assert auditing.run_step(create_batch(length)) == replaying.run_step(create_batch(length))
         assert auditing.results == replaying.results
-    assert [len(item.executors[1].built.state.contract.audited_shapes) for item in (auditing, replaying)] == [
-        2,
-        0,
-    ]
+    audits = [item.executors[0].check_rows.__self__ for item in (auditing, replaying)]
+    assert [len(audit.audited_shapes) for audit in audits] == [2, 0]
 
 
 class WeightedModel(FunctionModel):

@@ -171,12 +171,7 @@ class LateAssignment(LateCode):
         return optimizer
 
 
-COMMITTED_ASSIGNMENT = pytest.mark.xfail(
-    strict=True, raises=InvalidInputError, reason="the hook's step commits with `temperature` discarded"
-)
-
-
-@pytest.mark.parametrize("shard_count", [1, pytest.param(2, marks=COMMITTED_ASSIGNMENT)])
+@pytest.mark.parametrize("shard_count", [1, 2])
 def test_update_ends_the_halt_after_a_hook_assigned_an_attribute(shard_count):
     job = replace(create_job(LateAssignment, action="lower_temperature"), data_parallel_size=shard_count)
     pipeline = start_pipeline(job)

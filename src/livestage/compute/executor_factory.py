@@ -3,6 +3,7 @@
 import importlib
 from typing import Any
 
+from livestage.compute.check.shape_audit import ShapeAudit
 from livestage.compute.delay.executor import DelayedExecutor
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.state.images import ImagePool
@@ -28,5 +29,5 @@ def create_stage_executor(
         options["initial_options_patch"] = manifest.initial_options_patch
     executor = executor_class(manifest.config, stage, **options)
     executor.is_replaying = is_replaying
-    executor.row_layouts = manifest.row_layouts[stage] if manifest.row_layouts else None
+    executor.check_rows = ShapeAudit(manifest.config).check_rows if stage == 0 else None
     return executor

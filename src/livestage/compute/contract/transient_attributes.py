@@ -81,10 +81,11 @@ class TransientAttributes:
             owner = self._owners[id(copy.target)] = _Owner(self, copy)
             self._owners_by_key.setdefault(copy.key, []).append(owner)
         self._namespace_ids = {id(owner.namespace): owner for owner in self._owners.values()}
-        self.begin_step(is_split=False)
+        self.begin_step(is_split=False, has_passes=True)
 
-    def begin_step(self, is_split: bool) -> None:
-        self._is_split = is_split
+    def begin_step(self, is_split: bool, has_passes: bool) -> None:
+        """The update of a sharded step has no passes, and so cannot know which attributes they read."""
+        self._is_split, self._has_passes = is_split, has_passes
         self._violation: Exception | None = None
         self._pass_writes: dict[tuple[_Owner, str], bool] = {}
         """True if the last assignment was in code that later stages repeat."""
@@ -153,6 +154,9 @@ class TransientAttributes:
             if not is_same_value(owner.namespace.get(name, MISSING), owner.built.get(name, MISSING)):
                 if name in owner.reads:
                     raise self.record_violation(owner, name)
+                if not self._has_passes:
+                    message = f"the update of a step with shards assigns {owner.path}.{name}; {STATE_REMEDY}"
+                    raise ContractError("state", message)
                 owner.namespace[name] = DISCARDED
                 self._step_writes.add((owner, name))
                 self._add_written(owner, name, is_hidden=False)

@@ -135,7 +135,7 @@ class DelayedExecutor(TorchStageExecutor):
         inputs = self._state.load_pass_inputs(self._steps.index(step))
         idle = self._idle_executors
         executor = idle.pop() if idle else self._run_other_build(self._build_shard_executor)
-        executor.is_replaying, executor.row_layouts = self.is_replaying, self.row_layouts
+        executor.is_replaying, executor.check_rows = self.is_replaying, self.check_rows
         step.shards[shard], self._selected_shard = executor, shard
         executor.open_shard(step.spec, shard, batch, inputs)
 

@@ -1,0 +1,81 @@
+"""Runs a model of any size without its weights, for the shapes of its operators.
+
+A *placeholder* is a CPU tensor of zeros whose memory is never touched. Unlike a meta tensor, it leaves
+the batch, masks and positions their values, which PyTorch and `transformers` read.
+"""
+
+import contextlib
+import mmap
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from torch import nn
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_map_only
+from torch.utils.weak import WeakIdKeyDictionary
+
+from livestage.compute.contract.row_audit import is_factory, list_tensors
+
+
+def _create_meta_tensor(tensor: torch.Tensor) -> torch.Tensor:
+    return torch.empty_strided(tensor.shape, tensor.stride(), dtype=tensor.dtype, device="meta")
+
+
+class Placeholders(TorchDispatchMode):
+    """An operator with a placeholder among its arguments computes nothing, and returns placeholders."""
+
+    def __init__(self) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._storages: weakref.WeakSet[torch.UntypedStorage] = weakref.WeakSet()
+
+    @contextlib.contextmanager
+    def replace_new_parameters(self) -> Iterator[None]:
+        replacements = WeakIdKeyDictionary()
+
+        def replace_parameter(module: nn.Module, name: str, parameter: nn.Parameter) -> Any:
+            if parameter not in replacements:
+                is_dense = type(parameter) is nn.Parameter and parameter.layout is torch.strided
+                if not is_dense or parameter.is_meta or self._contains_tensor(parameter):
+                    return None
+                replacements[parameter] = nn.Parameter(self._create_like(parameter), parameter.requires_grad)
+                vars(replacements[parameter]).update(vars(parameter))
+            return replacements[parameter]
+
+        with nn.modules.module.register_module_parameter_registration_hook(replace_parameter), self:
+            yield
+
+    def _contains_tensor(self, tensor: torch.Tensor) -> bool:
+        return tensor.untyped_storage() in self._storages
+
+    def _create_like(self, tensor: torch.Tensor) -> torch.Tensor:
+        size = _create_meta_tensor(tensor).untyped_storage().nbytes()
+        memory = mmap.mmap(-1, max(size, 1), flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+        storage = torch.frombuffer(memory, dtype=torch.uint8).untyped_storage()
+        result = torch.empty(0, dtype=tensor.dtype, device="cpu")
+        result.set_(storage, 0, tensor.shape, tensor.stride())
+        self._storages.add(storage)
+        return result
+
+    def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        options, name = kwargs or {}, operator.overloadpacket.__name__
+        are_placeholders = list(map(self._contains_tensor, list_tensors((args, options))))
+        is_view = operator.is_view or torch.Tag.inplace_view in operator.tags
+        if not any(are_placeholders) or is_view or is_factory(name):
+            return operator(*args, **options)
+        if name == "_is_all_true":  # PyTorch validates an argument.
+            return torch.ones((), dtype=torch.bool)
+        if not operator._schema.is_mutable:
+            with contextlib.suppress(Exception):  # It has no meta kernel, or its shape depends on values.
+                return self._infer_result(operator, args, options)
+        elif name.endswith("_") and torch.is_tensor(args[0]) and are_placeholders[0]:
+            return args[0]
+        return operator(*args, **options)
+
+    def _infer_result(self, operator: Any, arguments: Any, options: dict[str, Any]) -> Any:
+        if options.get("device") == torch.device("meta"):
+            return operator(*arguments, **options)
+        arguments, options = tree_map_only(torch.Tensor, _create_meta_tensor, (arguments, options))
+        result = operator(*arguments, **{key: item for key, item in options.items() if key != "device"})
+        return tree_map_only(torch.Tensor, self._create_like, result)
