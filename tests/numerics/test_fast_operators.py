@@ -1,7 +1,5 @@
 """The GELU, attention and dropout of int8 steps: accuracy, and equal bits in all forms and on any cores."""
 
-import contextvars
-import itertools
 import math
 from functools import partial
 
@@ -9,41 +7,9 @@ import pytest
 import torch
 from torch.nn import functional
 
-from livestage.compute.numerics import _native, activate_profile
-from livestage.compute.numerics.fast_operators import (
-    are_fast_operators_enabled,
-    are_version_3_kernels_enabled,
-)
-from livestage.compute.numerics.threaded_operators import install_threaded_operators
+from tests.numerics.operators import compute_fast_results, compute_results, read_bits
 
 compute_attention = functional.scaled_dot_product_attention
-
-
-def compute_results(function, inputs):
-    """Return the output and the gradients."""
-    leaves = [tensor.detach().requires_grad_() for tensor in inputs]
-    output = function(*leaves)
-    gradient = torch.randn(output.shape, generator=torch.Generator().manual_seed(0)).to(output.dtype)
-    return [output.detach(), *torch.autograd.grad(output, leaves, gradient)]
-
-
-def read_bits(tensors):
-    return b"".join(tensor.numpy().tobytes() for tensor in tensors)
-
-
-def compute_fast_results(function, inputs, is_legacy=False):
-    """Also check that every form and core count gives the same bits."""
-    install_threaded_operators()
-    context = contextvars.copy_context()
-    context.run(are_fast_operators_enabled.set, True)
-    context.run(are_version_3_kernels_enabled.set, not is_legacy)
-    runs = []
-    for form, core_count in itertools.product(_native.list_kernel_forms(), (1, 3)):
-        activate_profile(core_count)
-        _native.select_kernel_form(form)
-        runs.append(context.run(compute_results, function, inputs))
-    assert len(set(map(read_bits, runs))) == 1
-    return runs[0]
 
 
 def assert_accurate(function, inputs, tolerance):
@@ -54,9 +20,10 @@ def assert_accurate(function, inputs, tolerance):
 
 
 @pytest.mark.parametrize("shape", [(), (0,), (7,), (33, 1501)])
-def test_gelu_is_accurate(shape):
+@pytest.mark.parametrize("approximate", ["none", "tanh"])
+def test_gelu_is_accurate(shape, approximate):
     torch.manual_seed(0)
-    assert_accurate(functional.gelu, [4 * torch.randn(shape)], 2e-6)
+    assert_accurate(partial(functional.gelu, approximate=approximate), [4 * torch.randn(shape)], 2e-6)
 
 
 def test_gelu_of_extreme_values():
@@ -121,7 +88,7 @@ def test_non_finite_value_stays_in_its_head(value, index):
 @pytest.mark.parametrize(
     ("function", "shape", "is_legacy"),
     [
-        (partial(functional.gelu, approximate="tanh"), (1, 50), False),
+        (partial(functional.gelu, approximate="tanh"), (1, 50), True),
         (partial(compute_attention, is_causal=True), (3, 1, 2, 8, 16), True),
         (partial(compute_attention, attn_mask=torch.eye(8)), (3, 1, 2, 8, 16), False),
         (drop_twice, (1, 50), True),

@@ -72,6 +72,27 @@ def wake_threads() -> None:
 def compute_gelu(results: _Floats, inputs: _Floats, gradients: _Floats = ..., /) -> None:
     """Store GELU of `inputs` or, with `gradients`, its derivative times those."""
 
+def compute_activation(
+    coefficients: tuple[float, float], results: _Floats, inputs: _Floats, factors: _Floats, /, *rest: _Floats
+) -> None:
+    """Store `x * sigmoid(coefficients[0] * x + coefficients[1] * x**3)`, times `factors` if not empty.
+
+    `rest` is the output's gradient and an array for that of `factors`. `results` then gets that of `inputs`.
+    """
+
+def compute_rms_norm(
+    epsilon: float, results: _Floats, inputs: _Floats, weight: _Floats, /, *rest: _Floats
+) -> None:
+    """`rest` is the output's gradient and an array for that of `weight`, as in `compute_activation`."""
+
+def rotate_halves(
+    results: _Floats, inputs: _Floats, cos: _Floats, sin: _Floats, is_backward: bool, /
+) -> None:
+    """Apply a rotary embedding, or its transpose, to `inputs` of shape [rows, heads, tokens, width].
+
+    `results` has the tokens before the heads. `cos` and `sin` have the shape [rows or 1, tokens, width].
+    """
+
 def draw_mask(results: _Floats, seed: int, probability: float, /) -> None:
     """Store 1 with `probability`, and otherwise 0. Each element is a hash of `seed` and its index."""
 

@@ -9,6 +9,7 @@ import math
 from collections.abc import Callable
 from contextvars import ContextVar
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -19,8 +20,10 @@ MAX_ATTENTION_LENGTH, MAX_HEAD_WIDTH, HEAD_WIDTH_MULTIPLE = 2048, 128, 16
 
 are_fast_operators_enabled = ContextVar("are_fast_operators_enabled", default=False)
 are_version_3_kernels_enabled = ContextVar("are_version_3_kernels_enabled", default=False)
-"""They add dropout's masks, and attention that is causal, shares heads or exceeds the following length."""
+"""They add dropout, GELU with tanh, and attention that is causal, shares heads or exceeds the next length."""
 MAX_LEGACY_ATTENTION_LENGTH = 64
+_TANH_COEFFICIENTS = math.sqrt(8 / math.pi), math.sqrt(8 / math.pi) * 0.044715
+_NO_VALUES = np.empty(0, np.float32)
 
 
 def _compute_gelu(input: Tensor, gradient: Tensor | None = None, approximate: str = "none") -> Tensor | None:
@@ -28,10 +31,16 @@ def _compute_gelu(input: Tensor, gradient: Tensor | None = None, approximate: st
     for tensor in tensors:
         if tensor.dtype is not torch.float32 or tensor.shape != input.shape:
             return None
-    if approximate != "none" or not input.is_contiguous():
+    is_tanh = approximate == "tanh" and are_version_3_kernels_enabled.get()
+    if not (approximate == "none" or is_tanh) or not input.is_contiguous():
         return None
     result = torch.empty_like(input)
-    _native.compute_gelu(result.numpy(), *[tensor.contiguous().numpy(force=True) for tensor in tensors])
+    arrays = [tensor.contiguous().numpy(force=True) for tensor in tensors]
+    if is_tanh:
+        rest = [] if gradient is None else [arrays[1], _NO_VALUES]
+        _native.compute_activation(_TANH_COEFFICIENTS, result.numpy(), arrays[0], _NO_VALUES, *rest)
+    else:
+        _native.compute_gelu(result.numpy(), *arrays)
     return result
 
 

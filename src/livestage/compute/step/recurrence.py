@@ -34,7 +34,7 @@ class _FusingMode(TorchFunctionMode):
         return func(*args, **kwargs or {})
 
 
-def _is_plain_tensor(tensor: Tensor) -> bool:
+def is_plain_tensor(tensor: Tensor) -> bool:
     return (
         type(tensor) in (Tensor, nn.Parameter)
         and tensor.dtype is torch.float32
@@ -50,7 +50,7 @@ def _is_supported(input: Tensor, states: list[Tensor], weights: list[Tensor], ha
     """Model code may have replaced a weight with one of a wrong shape, which PyTorch then reports."""
     width = states[0].shape[2]
     return (
-        all(map(_is_plain_tensor, (input, *states, *weights)))
+        all(map(is_plain_tensor, (input, *states, *weights)))
         and all(len(weight) == (2 + len(states)) * width for weight in weights)
         and all(weight.shape[1:] == (width,) for weight in weights[1 :: 4 if has_biases else 2])
     )
@@ -101,7 +101,7 @@ class _RecurrenceFunction(torch.autograd.Function):
     @staticmethod
     def backward(context: Any, *gradients: Tensor) -> tuple[Tensor | None, ...]:
         gates, hidden, cells, tangents, input, *tensors = context.saved_tensors
-        if torch.is_grad_enabled() or not all(map(_is_plain_tensor, gradients)):
+        if torch.is_grad_enabled() or not all(map(is_plain_tensor, gradients)):
             return None, *_differentiate_with_pytorch([input, *tensors], gradients)
         state_count = len(gradients) - 1
         input_weight, weight, *biases = tensors[state_count:]

@@ -2,6 +2,7 @@
 // twice for each layer of each pass, on all of a model's objects. `_native.pyi` documents it.
 #include <Python.h>
 
+#include <algorithm>
 #include <vector>
 
 namespace livestage {
@@ -39,6 +40,8 @@ bool append_container(PyObject* container, std::vector<uintptr_t>& words) {
 PyObject* encode_item_identities(PyObject*, PyObject* containers) try {
   std::vector<uintptr_t> words;
   for (Py_ssize_t index = 0; index < PyList_Size(containers); ++index) {
+    // A layer's products have evicted the containers from the caches.
+    __builtin_prefetch(PyList_GetItem(containers, std::min(index + 16, PyList_Size(containers) - 1)), 1);
     if (!append_container(PyList_GetItem(containers, index), words)) return nullptr;
   }
   if (PyErr_Occurred()) return nullptr;

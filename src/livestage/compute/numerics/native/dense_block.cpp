@@ -2,7 +2,6 @@
 
 #include <cmath>
 #include <deque>
-#include <numeric>
 #include <optional>
 
 #include "fast_operators.h"
@@ -16,19 +15,6 @@ namespace livestage {
 namespace {
 
 constexpr int64_t MIN_ELEMENTS_PER_TASK = 1 << 13, NORM_COLUMNS_PER_TASK = 256;
-constexpr int64_t SUM_CHAIN_COUNT = 32;
-
-// Term i goes to chain i % SUM_CHAIN_COUNT, and the chains are added in order.
-template <typename Function>
-AVX2_TARGET float compute_mean(int64_t count, Function compute_term) {
-  float sums[SUM_CHAIN_COUNT] = {};
-  int64_t i = 0;
-  for (; i + SUM_CHAIN_COUNT <= count; i += SUM_CHAIN_COUNT) {
-    for (int64_t j = 0; j < SUM_CHAIN_COUNT; ++j) sums[j] += compute_term(i + j);
-  }
-  for (; i < count; ++i) sums[i % SUM_CHAIN_COUNT] += compute_term(i);
-  return std::accumulate(sums, sums + SUM_CHAIN_COUNT, 0.0f) / count;
-}
 
 AVX2_TARGET void normalize_token(const DenseBlock& b, int64_t token, float* __restrict result) {
   const float *x = b.input + token * b.width, *weight = b.norm_weight, *bias = b.norm_bias;

@@ -3,12 +3,27 @@
 #pragma once
 
 #include <cstdint>
+#include <numeric>
 
 #include "task_phases.h"
 
 namespace livestage {
 
 constexpr int64_t MAX_ATTENTION_LENGTH = 2048, MAX_HEAD_WIDTH = 128, HEAD_WIDTH_MULTIPLE = 16;
+
+constexpr int64_t SUM_CHAIN_COUNT = 32;
+
+// Term i goes to chain i % SUM_CHAIN_COUNT, and the chains are added in order.
+template <typename Function>
+__attribute__((target("avx2"))) float compute_mean(int64_t count, Function compute_term) {
+  float sums[SUM_CHAIN_COUNT] = {};
+  int64_t i = 0;
+  for (; i + SUM_CHAIN_COUNT <= count; i += SUM_CHAIN_COUNT) {
+    for (int64_t j = 0; j < SUM_CHAIN_COUNT; ++j) sums[j] += compute_term(i + j);
+  }
+  for (; i < count; ++i) sums[i % SUM_CHAIN_COUNT] += compute_term(i);
+  return std::accumulate(sums, sums + SUM_CHAIN_COUNT, 0.0f) / count;
+}
 
 // The matrix [token][feature] of one head. Its rows are contiguous.
 struct HeadMatrix {

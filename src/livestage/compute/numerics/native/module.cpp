@@ -108,13 +108,13 @@ PyModuleDef module = {
 
 namespace livestage {
 extern PyMethodDef boundary_methods[], container_methods[], convolution_methods[], recurrence_methods[];
-extern PyMethodDef fast_methods[], int8_methods[], update_methods[];
+extern PyMethodDef fast_methods[], int8_methods[], layer_methods[], update_methods[];
 }
 
 PyMODINIT_FUNC PyInit__native() {
   PyObject* result = PyModule_Create(&module);
   for (PyMethodDef* functions : {livestage::boundary_methods, livestage::container_methods, livestage::convolution_methods,
-                                 livestage::recurrence_methods,
+                                 livestage::layer_methods, livestage::recurrence_methods,
                                  livestage::fast_methods, livestage::int8_methods, livestage::update_methods}) {
     if (result != nullptr && PyModule_AddFunctions(result, functions) != 0) Py_CLEAR(result);
   }
