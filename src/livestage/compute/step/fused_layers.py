@@ -66,7 +66,7 @@ def _compute_rotations(query: Tensor, key: Tensor, cos: Tensor, sin: Tensor, dim
     return rotated_query, rotated_key
 
 
-def _list_instructions(code: CodeType) -> list[object]:
+def _list_instructions(code: CodeType) -> Sequence[object]:
     """Omit the names of local variables, and the docstring."""
     return [
         (item.opname, item.arg if item.opcode in dis.haslocal else item.argrepr or item.arg)
@@ -179,7 +179,8 @@ def _rotate_heads(values: Tensor, cos: Tensor, sin: Tensor, is_backward: bool) -
     strides = length * head_count * width, width, head_count * width, 1  # Those of a projection's heads.
     output = values.new_empty_strided(shape, strides)
     array = (values if values.stride(3) == 1 else values.contiguous()).numpy(force=True)
-    _native.rotate_halves(output.numpy().transpose(0, 2, 1, 3), array, *_read_arrays(cos, sin), is_backward)
+    cosines, sines = _read_arrays(cos, sin)
+    _native.rotate_halves(output.numpy().transpose(0, 2, 1, 3), array, cosines, sines, is_backward)
     return output
 
 
@@ -263,7 +264,8 @@ def fuse_layers(module: nn.Module) -> None:
 def _fuse_rotations() -> None:
     """It covers every imported model, so that the result does not depend on the stages of a process."""
     for name in [name for name in sys.modules if name.startswith("transformers.models.")]:
-        function = original = vars(sys.modules[name]).get(_ROTARY_NAME)
+        original: Any = vars(sys.modules[name]).get(_ROTARY_NAME)
+        function = original
         forward: Any = getattr(type(original), "forward", None)
         if getattr(forward, "__module__", "").startswith("kernels."):  # If installed, it wraps the function.
             function = inspect.getclosurevars(forward).nonlocals.get("func")
