@@ -112,6 +112,18 @@ def test_extreme_values_neither_saturate_nor_overflow(signs) -> None:
         torch.testing.assert_close(compute_products(inputs, weight, gradients), expected)
 
 
+@pytest.mark.parametrize("density", [0.1, 0.3, 0.5, 1.0])
+def test_values_at_the_limits_of_16_bit_sums_are_exact(density: float) -> None:
+    """The AVX2 tile adds four products in 16 bits, and splits the inputs for which that can overflow."""
+    torch.manual_seed(0)
+    magnitudes = torch.tensor([1.0, 2, 4, 63, 64, 64, 65, 65, 66, 127])[torch.randint(10, (300, BLOCK_DEPTH))]
+    inputs = magnitudes * torch.randn_like(magnitudes).sign() * (torch.rand_like(magnitudes) < density)
+    inputs[:, 0] = 127
+    weight = 127 * torch.randn(200, BLOCK_DEPTH).sign()
+    outputs = compute_products(inputs, weight, torch.ones(len(inputs), len(weight)))[0]
+    assert torch.equal(outputs.double(), inputs.double() @ weight.double().T)
+
+
 @pytest.mark.parametrize("value", [math.nan, -math.nan, math.inf, -math.inf])
 def test_non_finite_value_makes_every_dependent_output_nan(value: float) -> None:
     for index, factor in itertools.product(range(3), (0, 1)):

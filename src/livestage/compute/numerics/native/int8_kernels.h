@@ -32,12 +32,15 @@ struct Int8Tile {
   uintptr_t prefetch_address;  // Advances by `prefetch_step_bytes` twice per group. It need not be mapped.
   int64_t prefetch_step_bytes;
   bool is_b_read_once;  // B is not worth keeping in the caches after this strip of A.
+  void* a_cache;        // `a_cache_bytes` bytes, in which the kernel may keep another form of `a`.
+  bool is_a_cached;     // An earlier tile had the same `a` and `a_cache`.
 };
 
 // A magnitude is the bit pattern of an absolute value. As integers, infinity and NaN exceed all others.
 struct Int8Kernels {
   FastKernels fast;
   void (*multiply_tile)(const Int8Tile&);
+  int64_t a_cache_bytes;
   uint32_t (*find_max_magnitude)(const float* values, int64_t count);
   // Stores round(values[i] * factor) + offset, and returns the sum of the rounded values.
   uint32_t (*round_row)(const float* values, int64_t count, float factor, int offset, uint8_t* target);

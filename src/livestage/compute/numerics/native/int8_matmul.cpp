@@ -4,6 +4,10 @@
 // prefetch the next part at an even rate, so a product of a few tokens reads the weight while it computes.
 #include "int8_matmul.h"
 
+#include <atomic>
+#include <tuple>
+#include <utility>
+
 #include "matmul.h"
 #include "thread_pool.h"
 
@@ -20,7 +24,38 @@ thread_local ScratchBuffer operand_buffer;
 
 // The part of C that one task computes: up to TILE_COLUMNS columns from `column` on.
 struct Region {
+  uint64_t product_id;
   int64_t first_row, stop_row, column;
+};
+
+uint64_t create_product_id() {
+  static std::atomic<uint64_t> count{0};
+  return ++count;
+}
+
+// The `a_cache` of each tile of a region, in order. A thread's next region usually has the same rows.
+class StripCache {
+ public:
+  StripCache(const std::vector<Int8Term>& terms, const Region& region) {
+    thread_local ScratchBuffer buffer;
+    thread_local std::tuple<uint64_t, int64_t> cached_strip;
+    int64_t block_count = 0;
+    for (const Int8Term& term : terms) block_count += term.a.block_count;
+    const int64_t tile_count = block_count * divide_up(region.stop_row - region.first_row, INT8_TILE_ROWS);
+    next_ = buffer.reserve<uint8_t>(tile_count * tile_bytes_);
+    const std::tuple strip{region.product_id, region.first_row};
+    is_filled_ = std::exchange(cached_strip, strip) == strip;
+  }
+
+  void bind_next_tile(Int8Tile& tile) {
+    tile.a_cache = std::exchange(next_, next_ + tile_bytes_);
+    tile.is_a_cached = is_filled_;
+  }
+
+ private:
+  const int64_t tile_bytes_ = get_selected_form().int8.a_cache_bytes;
+  uint8_t* next_;
+  bool is_filled_;
 };
 
 // Starts at a region's first element.
@@ -52,7 +87,7 @@ void multiply_partial_tile(const Int8Tile& tile, int64_t height, int64_t width) 
 
 // Stores in `c` the sum of `addend` and one block's terms, and prefetches `next`.
 void multiply_block(const Int8Term& p, const Region& region, int64_t block, RegionView<const float> addend,
-                    RegionView<float> c, const OperandPart& next) {
+                    RegionView<float> c, const OperandPart& next, StripCache& cache) {
   const auto multiply_tile = get_selected_form().int8.multiply_tile;
   const int64_t height = region.stop_row - region.first_row;
   const int64_t width = std::min(TILE_COLUMNS, p.b.row_count - region.column);
@@ -79,6 +114,7 @@ void multiply_block(const Int8Term& p, const Region& region, int64_t block, Regi
     tile.a_sums = p.a.get_sums(block) + row;
     tile.addend = addend.data + i * addend.row_stride;
     tile.c = c.data + i * c.row_stride;
+    cache.bind_next_tile(tile);
     if (i + INT8_TILE_ROWS <= height && width % PANEL_ROWS == 0) {
       multiply_tile(tile);
     } else {
@@ -92,15 +128,16 @@ void multiply_block(const Int8Term& p, const Region& region, int64_t block, Regi
 void multiply_region(const std::vector<Int8Term>& terms, const Region& region, RegionView<const float> addend,
                      RegionView<float> c) {
   alignas(CACHE_LINE_BYTES) float sums[MAX_STRIP_ROWS * TILE_COLUMNS];
+  StripCache cache(terms, region);
   const int64_t next_column = region.column + TILE_COLUMNS;
   const OperandPart next_region{terms[0].b, 0, next_column < terms[0].b.row_count ? next_column : 0};
   for (const Int8Term& term : terms) {
     for (int64_t block = 0; block < term.b.block_count; ++block) {
       const bool ends_term = block + 1 == term.b.block_count;
       if (ends_term && &term == &terms.back())
-        return multiply_block(term, region, block, addend, c, next_region);
+        return multiply_block(term, region, block, addend, c, next_region, cache);
       const OperandPart next{(&term)[ends_term].b, ends_term ? 0 : block + 1, region.column};
-      multiply_block(term, region, block, addend, {sums, TILE_COLUMNS}, next);
+      multiply_block(term, region, block, addend, {sums, TILE_COLUMNS}, next, cache);
       addend = {sums, TILE_COLUMNS};
     }
   }
@@ -116,13 +153,14 @@ TaskList plan_product(std::vector<Int8Term> terms, const float* addend, int64_t 
   const int64_t height = choose_block_size(terms[0].a.padded_row_count, max_height, PANEL_ROWS);
   const int64_t regions_per_strip = divide_up(column_count, TILE_COLUMNS);
   const int64_t size = divide_up(MIN_MULTIPLY_ADDS_PER_TASK, height * TILE_COLUMNS * depth);
+  const uint64_t id = create_product_id();
   return divide_range(
       divide_up(row_count, height) * regions_per_strip, size, [=](int64_t start, int64_t stop) {
         for (int64_t index = start; index < stop; ++index) {
           const int64_t row = index / regions_per_strip * height,
                         column = index % regions_per_strip * TILE_COLUMNS;
           const float* first_addend = addend == nullptr ? ZEROS : addend + row * addend_row_stride + column;
-          multiply_region(terms, {row, std::min(row + height, row_count), column},
+          multiply_region(terms, {id, row, std::min(row + height, row_count), column},
                           {first_addend, addend == nullptr ? 0 : addend_row_stride},
                           {c + row * column_count + column, column_count});
         }
@@ -183,12 +221,13 @@ void WeightGradient::encode_values(const GradientRange& range, int64_t start, in
   const int64_t height = choose_block_size(stop_row - first_row, MAX_HEIGHT, INT8_TILE_ROWS);
   const int64_t strip_count = divide_up(stop_row - first_row, height);
   const std::vector<Int8Term> terms{{a_, b_}};
+  const uint64_t id = create_product_id();
   const auto encode_part = [=](int64_t task) {
     const int64_t top = first_row + task % strip_count * height, bottom = std::min(stop_row, top + height);
     const int64_t left = task / strip_count * WIDTH, right = std::min(column_count, left + WIDTH);
     float* origin = operand_buffer.reserve<float>(height * STRIDE) - (top * STRIDE + left);
     for (int64_t column = left; column < right; column += TILE_COLUMNS)
-      multiply_region(terms, {top, bottom, column}, {ZEROS, 0}, {origin + top * STRIDE + column, STRIDE});
+      multiply_region(terms, {id, top, bottom, column}, {ZEROS, 0}, {origin + top * STRIDE + column, STRIDE});
     for (int64_t row = top; row < bottom; ++row) {
       const int64_t row_start = row * column_count, first = std::max(start, row_start + left);
       const int64_t count = std::min(stop, row_start + right) - first;

@@ -67,8 +67,9 @@ KERNEL_TARGET void round_columns(const float* values, int64_t count, const float
   }
 }
 
-Int8Kernels create_int8_kernels(void (*multiply_tile)(const Int8Tile&)) {
-  return {FAST_KERNELS, multiply_tile, find_max_magnitude, round_row, scan_columns, round_columns};
+Int8Kernels create_int8_kernels(void (*multiply_tile)(const Int8Tile&), int64_t a_cache_bytes = 0) {
+  return {FAST_KERNELS, multiply_tile, a_cache_bytes, find_max_magnitude,
+          round_row,    scan_columns,  round_columns};
 }
 
 }  // namespace

@@ -41,16 +41,21 @@ KERNEL_TARGET void activate_range(const Activation a, int64_t start, int64_t sto
 PyObject* compute_activation(PyObject*, PyObject* arguments) {
   Buffer results, inputs, factors, gradients, factor_gradients;
   float linear, cubic;
-  if (!PyArg_ParseTuple(arguments, "(ff)w*y*y*|y*w*", &linear, &cubic, &results, &inputs, &factors, &gradients,
-                        &factor_gradients) ||
+  if (!PyArg_ParseTuple(arguments, "(ff)w*y*y*|y*w*", &linear, &cubic, &results, &inputs, &factors,
+                        &gradients, &factor_gradients) ||
       !inputs.check_size("inputs", results.len) ||
       (factors.len > 0 && !factors.check_size("factors", results.len)) ||
       (gradients.obj != nullptr && !(gradients.check_size("gradients", results.len) &&
                                      factor_gradients.check_size("factor_gradients", factors.len)))) {
     return nullptr;
   }
-  const Activation activation{linear, cubic, inputs.get_floats(), factors.get_floats(), gradients.get_floats(),
-                              results.get_floats(), factor_gradients.get_floats()};
+  const Activation activation{linear,
+                              cubic,
+                              inputs.get_floats(),
+                              factors.get_floats(),
+                              gradients.get_floats(),
+                              results.get_floats(),
+                              factor_gradients.get_floats()};
   return run_without_gil([&] {
     run_ranges(results.count_rows(1), MIN_ELEMENTS_PER_TASK,
                [&](int64_t start, int64_t stop) { activate_range(activation, start, stop); });
@@ -66,7 +71,8 @@ KERNEL_TARGET void normalize_row(const float* x, const float* weight, int64_t wi
     for (int64_t i = 0; i < width; ++i) result[i] = x[i] * factor * weight[i];
     return;
   }
-  const float slope = compute_mean(width, [=](int64_t i) { return gradient[i] * weight[i] * (x[i] * factor); });
+  const float slope =
+      compute_mean(width, [=](int64_t i) { return gradient[i] * weight[i] * (x[i] * factor); });
   for (int64_t i = 0; i < width; ++i) {
     result[i] = (gradient[i] * weight[i] - x[i] * factor * slope) * factor;
     weight_sums[i] += gradient[i] * (x[i] * factor);
@@ -94,7 +100,8 @@ PyObject* compute_rms_norm(PyObject*, PyObject* arguments) {
     const int64_t min_count = divide_up(BLOCK_COUNT * MIN_ELEMENTS_PER_TASK, row_count * width + 1);
     run_ranges(BLOCK_COUNT, min_count, [&](int64_t start, int64_t stop) {
       for (int64_t block = start; block < stop; ++block) {
-        for (int64_t row = block * row_count / BLOCK_COUNT; row < (block + 1) * row_count / BLOCK_COUNT; ++row) {
+        for (int64_t row = block * row_count / BLOCK_COUNT; row < (block + 1) * row_count / BLOCK_COUNT;
+             ++row) {
           normalize_row(inputs.get_floats() + row * width, weight.get_floats(), width, epsilon,
                         is_backward ? gradients.get_floats() + row * width : nullptr,
                         results.get_floats() + row * width, is_backward ? &sums[block * width] : nullptr);
@@ -110,7 +117,8 @@ PyObject* compute_rms_norm(PyObject*, PyObject* arguments) {
 
 KERNEL_TARGET void rotate_head(const float* x, const float* cosines, const float* sines, int64_t half,
                                bool is_backward, float* __restrict result) {
-  const float *first_sines = sines + (is_backward ? half : 0), *second_sines = sines + (is_backward ? 0 : half);
+  const float *first_sines = sines + (is_backward ? half : 0),
+              *second_sines = sines + (is_backward ? 0 : half);
   const float sign = is_backward ? 1 : -1;
   for (int64_t i = 0; i < half; ++i) {
     result[i] = x[i] * cosines[i] + sign * x[half + i] * first_sines[i];
@@ -127,8 +135,8 @@ PyObject* rotate_halves(PyObject*, PyObject* arguments) {
     return nullptr;
   }
   const Py_ssize_t *shape = inputs.shape, *strides = inputs.strides;
-  if (inputs.ndim != 4 || inputs.len == 0 || inputs.itemsize != sizeof(float) || strides[3] != sizeof(float) ||
-      shape[3] % 2 != 0) {
+  if (inputs.ndim != 4 || inputs.len == 0 || inputs.itemsize != sizeof(float) ||
+      strides[3] != sizeof(float) || shape[3] % 2 != 0) {
     return PyErr_Format(PyExc_ValueError, "inputs has an unsupported shape, dtype or stride");
   }
   const int64_t head_count = shape[1], length = shape[2], width = shape[3], token_count = shape[0] * length;
@@ -138,17 +146,19 @@ PyObject* rotate_halves(PyObject*, PyObject* arguments) {
     return nullptr;
   }
   return run_without_gil([&] {
-    run_ranges(token_count, divide_up(MIN_ELEMENTS_PER_TASK, head_count * width), [&](int64_t start, int64_t stop) {
-      for (int64_t token = start; token < stop; ++token) {
-        const uint8_t* heads = inputs.get_bytes() + token / length * strides[0] + token % length * strides[2];
-        const int64_t offset = token % angle_count * width;
-        for (int64_t head = 0; head < head_count; ++head) {
-          rotate_head(reinterpret_cast<const float*>(heads + head * strides[1]), cosines.get_floats() + offset,
-                      sines.get_floats() + offset, width / 2, is_backward,
-                      results.get_floats() + (token * head_count + head) * width);
-        }
-      }
-    });
+    run_ranges(token_count, divide_up(MIN_ELEMENTS_PER_TASK, head_count * width),
+               [&](int64_t start, int64_t stop) {
+                 for (int64_t token = start; token < stop; ++token) {
+                   const uint8_t* heads =
+                       inputs.get_bytes() + token / length * strides[0] + token % length * strides[2];
+                   const int64_t offset = token % angle_count * width;
+                   for (int64_t head = 0; head < head_count; ++head) {
+                     rotate_head(reinterpret_cast<const float*>(heads + head * strides[1]),
+                                 cosines.get_floats() + offset, sines.get_floats() + offset, width / 2,
+                                 is_backward, results.get_floats() + (token * head_count + head) * width);
+                   }
+                 }
+               });
   });
 }
 
