@@ -30,6 +30,7 @@ COMMAND_GROUPS: dict[str, dict[str, str]] = {
         "init": "Write certificates and configuration for every node.",
         "coordinator": "Run one coordinator.",
         "worker": "Run one worker.",
+        "token": "Issue an expiring token with which workers join.",
         "start": "Start the job without the workers that the coordinators wait for.",
     },
     "Train": {

@@ -281,6 +281,10 @@ class ApiClient:
         """Make all nodes refuse every certificate with this `name`, permanently."""
         self._post("/v1/revoke", dict[str, Any], api.RevokeRequest(name))
 
+    def request_token(self, request: api.TokenRequest) -> api.CertificateResponse:
+        """Ask for the certificate of `livestage token`."""
+        return self._post("/v1/tokens", api.CertificateResponse, request)
+
     def request_coordinator_change(self, request: CoordinatorChangeRequest) -> CoordinatorChangeProgress:
         """Ask for one step of `livestage change-coordinators`."""
         return self._post("/v1/coordinators", CoordinatorChangeProgress, request)

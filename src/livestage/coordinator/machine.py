@@ -18,6 +18,7 @@ from livestage.coordinator.errors import (
 from livestage.coordinator.health import assess_cluster, list_conditions
 from livestage.coordinator.leader import drains
 from livestage.coordinator.leader.commands import CommandRequest, add_command_once
+from livestage.coordinator.leader.enrollment import EnrollmentRequest, request_enrollment
 from livestage.coordinator.leader.evidence import StopEvidence
 from livestage.coordinator.leader.status import collect_facts
 from livestage.coordinator.leader.term import Leader
@@ -530,6 +531,9 @@ class Coordinator:
             leader.controls.request_backup_record(record, partial(done, None))
 
         self._run_request(store_record, callback)
+
+    def enroll_worker(self, request: EnrollmentRequest, callback: ResultCallback[None]) -> None:
+        self._run_request(partial(request_enrollment, request), callback)
 
     def trim_log(self, callback: ResultCallback[int]) -> None:
         """Delete this coordinator's segments behind `log/base.safetensors`. Pass the new first step.

@@ -142,6 +142,8 @@ class Settings(Struct, frozen=True):
     """Of the last committed rollback."""
     backup: BackupRecord | None = None
     """No trim goes beyond its step."""
+    joined_keys: dict[str, str] = {}
+    """By name, the key id of each worker that has joined with a token."""
 
     @property
     def last_skipped_step(self) -> int:

@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.job import JobManifest
-from livestage.protocol.nodes import PACKET_PADDING, NodeName
+from livestage.protocol.nodes import PACKET_PADDING, CoordinatorEndpoint, NodeName
 from livestage.protocol.records import CommitRecord, ControlKind
 
 MAX_JSON_BODY_BYTES = 256 << 10
@@ -15,6 +15,7 @@ MAX_WAIT_S = 30.0
 """The longest that a long-poll request is held."""
 MAX_COMMITS_PER_RESPONSE = 256
 MAX_WORKERS_PER_REQUEST = 2000
+MAX_TOKEN_LIFETIME_S = 3650 * 86400
 MAX_INTEGER = (1 << 63) - 1
 MSGPACK_CONTENT_TYPE = "application/msgpack"
 PEER_READS_HEADER = "Livestage-Peer-Reads"
@@ -125,6 +126,25 @@ class DrainRequest(OrderedRequest, frozen=True):
 
 class RevokeRequest(_Request, frozen=True):
     name: NodeName
+
+
+class TokenRequest(_Request, frozen=True):
+    public_key: bytes
+    """A P-256 point, in the encoding of X9.62."""
+    lifetime_s: Annotated[float, Meta(ge=1, le=MAX_TOKEN_LIFETIME_S)]
+
+
+class JoinRequest(_Request, frozen=True):
+    public_key: bytes
+    name: NodeName
+
+
+class CertificateResponse(Struct, frozen=True):
+    authorities: str
+    """In PEM, as is `chain`."""
+    chain: str | None
+    """The certificate, then its issuer's. `None` if the sender's own certificate is current."""
+    coordinators: tuple[CoordinatorEndpoint, ...]
 
 
 class ControlRequest(OrderedRequest, frozen=True):

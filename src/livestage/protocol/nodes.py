@@ -23,6 +23,7 @@ def split_address(address: str) -> tuple[str, int]:
 PACKET_PADDING = "0" * 1500
 """Fills a packet, so that a link which loses only large ones, as with a wrong MTU, fails a liveness check."""
 DEFAULT_RESTART_TIME_S = 30.0
+MAX_WORKER_COUNT = 2000
 MAX_ZONE_LENGTH = 64
 """In bytes of UTF-8."""
 MAX_BANDWIDTH_MBPS = 1e9

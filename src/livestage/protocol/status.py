@@ -69,6 +69,8 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     replacement_delay_s: float | None = None
     """For how much longer the stage waits for this offline member, before another server gets a copy."""
     is_revoked: bool = False
+    is_joined: bool = False
+    """It has joined with a token, and renews its certificate by itself."""
 
 
 class StageStatus(Struct, frozen=True, kw_only=True):

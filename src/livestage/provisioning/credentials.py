@@ -8,6 +8,7 @@ from livestage.protocol.config_files import replace_file
 from livestage.provisioning.fleet_config import FleetConfig, FleetCoordinator
 from livestage.transport.certificates import CertificateAuthority, get_tls_paths
 from livestage.transport.identity import CertificateRole
+from livestage.transport.issuer import has_issuer, write_issuer
 
 AUTHORITY_DIRECTORY = "authority"
 ETCD_AUTHORITY_DIRECTORY = "etcd-authority"
@@ -31,13 +32,21 @@ class Credential:
     def issue_certificate(self, authority: CertificateAuthority) -> None:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         authority.issue_certificate(self.name, self.role, self.directory, self.hosts, self.file_prefix)
+        if self.role is CertificateRole.COORDINATOR:
+            write_issuer(self.directory, authority)
 
     def update_files(self, authority: CertificateAuthority) -> None:
         """Write the trusted authorities, and a new key unless `authority` has certified the existing one."""
         if authority.has_issued(get_tls_paths(self.directory, self.file_prefix)):
             self.write_trusted(authority)
+            self.update_issuer(authority)
         else:
             self.issue_certificate(authority)
+
+    def update_issuer(self, authority: CertificateAuthority) -> None:
+        """Give a coordinator an issuer of `authority`, unless it has one. Earlier releases wrote none."""
+        if self.role is CertificateRole.COORDINATOR and not has_issuer(self.directory, authority):
+            write_issuer(self.directory, authority)
 
     def write_trusted(self, authority: CertificateAuthority) -> None:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -47,6 +47,8 @@ from livestage.storage.files import LocalFileSystem, lock_directory, sync_paths
 from livestage.storage.initial_snapshot import check_initial_snapshot, has_initial_snapshot_digest
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
 from livestage.transport.certificates import CertificateAuthority, get_tls_paths
+from livestage.transport.identity import CertificateRole
+from livestage.transport.issuer import ISSUER_NAME
 
 __all__ = [
     "Fleet",
@@ -187,6 +189,9 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
                 credential.issue_certificate(authority)
             else:
                 credential.update_files(authority)
+        for credential in list_credentials(directory, fleet):
+            if credential.role is CertificateRole.COORDINATOR and credential.directory.exists():
+                credential.update_issuer(load_authority(directory / AUTHORITY_DIRECTORY))
         for coordinator in added_coordinators:
             writer.write_coordinator(coordinator, initial_snapshot, is_added=True)
         for worker in fleet.workers:
@@ -206,7 +211,14 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
 
 def _delete_coordinator_files(node_directory: Path) -> None:
     """A worker can take the name, and so the directory, of a former coordinator."""
-    for pattern in ("etcd*.key", "etcd*.crt", "etcd*.yaml", "coordinator.toml", INITIAL_SNAPSHOT_FILE):
+    for pattern in (
+        "etcd*.key",
+        "etcd*.crt",
+        "etcd*.yaml",
+        "coordinator.toml",
+        ISSUER_NAME,
+        INITIAL_SNAPSHOT_FILE,
+    ):
         for path in node_directory.glob(pattern):
             path.unlink()
 

@@ -10,13 +10,12 @@ from livestage.protocol.coordinator_set import MAX_COORDINATOR_COUNT
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import (
     MAX_BANDWIDTH_MBPS,
+    MAX_WORKER_COUNT,
     MAX_ZONE_LENGTH,
     CoordinatorEndpoint,
     NodeName,
     StoreConfig,
 )
-
-MAX_WORKER_COUNT = 2000
 
 Host = Annotated[
     str, Meta(pattern=r"^([A-Za-z0-9][A-Za-z0-9._-]{0,252}|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:]*)\Z")
@@ -129,12 +128,12 @@ def validate_fleet(fleet: FleetConfig) -> None:
         for name in getattr(fleet, field):
             if name in ("authority", "etcd-authority", "nodes"):
                 raise InvalidInputError(f"{field} has {name!r}: the name is reserved")
-    _check_worker_settings("worker_defaults", fleet.worker_defaults)
+    check_worker_settings("worker_defaults", fleet.worker_defaults)
     for worker in fleet.workers:
-        _check_worker_settings(worker.name, worker)
+        check_worker_settings(worker.name, worker)
 
 
-def _check_worker_settings(name: str, settings: WorkerSettings) -> None:
+def check_worker_settings(name: str, settings: WorkerSettings) -> None:
     """These are not constraints of the type, since a release can have stored a fleet that violates them."""
     if (byte_count := len((settings.zone or "").encode())) > MAX_ZONE_LENGTH:
         raise InvalidInputError(

@@ -19,7 +19,7 @@ from pathlib import Path
 
 from livestage.client.api_client import ApiClient
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.protocol.nodes import ClientConfig
+from livestage.protocol.nodes import ClientConfig, split_address
 from livestage.protocol.status import ClusterStatus
 from livestage.provisioning.credentials import (
     AUTHORITY_DIRECTORY,
@@ -29,6 +29,7 @@ from livestage.provisioning.credentials import (
 )
 from livestage.provisioning.fleet import load_applied_fleet, sync_directories
 from livestage.provisioning.fleet_config import join_address
+from livestage.provisioning.join import REFRESH_INTERVAL_S
 from livestage.provisioning.obsolete_keys import record_key_ids
 from livestage.provisioning.probe import PROBE_NAME, PROBE_TIMEOUT_S, create_probe_context, probe_server
 from livestage.storage.files import LocalFileSystem, lock_directory, write_file_atomically
@@ -43,6 +44,7 @@ _STEP_PATH = f"{AUTHORITY_DIRECTORY}/renewal/step"
 _PROBE_THREAD_COUNT = 64
 _STATUS_TIMEOUT_S = 10.0
 """Covers an election after the restart of an etcd member."""
+_JOINED_ADVICE = f"A joined worker fetches the leader's files every {REFRESH_INTERVAL_S:g} s"
 _UNLISTED_DESCRIPTIONS = {
     role: f"is still a {duty}, but is not in the fleet file and gets no new files: {advice}"
     for role, duty, advice in (
@@ -66,6 +68,14 @@ class ServerProblem:
     credential: Credential
     description: str
     is_unreachable: bool = False
+
+
+@dataclass(frozen=True)
+class _Server:
+    name: str
+    role: CertificateRole
+    is_live: bool
+    joined_address: tuple[str, int] | None = None
 
 
 @dataclass(frozen=True)
@@ -94,8 +104,8 @@ class Renewal:
                 self._start_step(Step.TRUST)
                 return RenewalResult(Step.TRUST, [], [])
             self._write_files(step)
-            problems = self._probe_servers(step)
-            problems += self._find_unlisted_servers(problems)
+            problems = self._probe_servers(step, self._credentials)
+            problems += self._check_unlisted_servers(step, problems)
             self._check_skipped_names(skipped_names, problems)
             blocking: list[ServerProblem] = []
             skipped: list[ServerProblem] = []
@@ -175,17 +185,18 @@ class Renewal:
         sync_directories(credential.directory for credential in self._credentials)
         record_key_ids(self._directory, self._credentials)
 
-    def _probe_servers(self, step: Step) -> list[ServerProblem]:
+    def _probe_servers(self, step: Step, credentials: Collection[Credential]) -> list[ServerProblem]:
         checks = {name: _ServerCheck(step, *self._load_authorities(name)) for name in self._authority_names}
         with ThreadPoolExecutor(_PROBE_THREAD_COUNT) as executor:
             problems = executor.map(
-                lambda credential: checks[credential.authority_name].find_problem(credential),
-                self._credentials,
+                lambda credential: checks[credential.authority_name].find_problem(credential), credentials
             )
             return [problem for problem in problems if problem is not None]
 
-    def _find_unlisted_servers(self, probe_problems: Collection[ServerProblem]) -> list[ServerProblem]:
-        """Return the job's stage members and coordinators that the fleet file lacks. They get no files."""
+    def _check_unlisted_servers(
+        self, step: Step, probe_problems: Collection[ServerProblem]
+    ) -> list[ServerProblem]:
+        """Check the job's servers that the fleet file lacks. Only joined workers get new files."""
         failed = {problem.credential for problem in probe_problems}
         coordinator_names = [
             item.name
@@ -195,25 +206,32 @@ class Renewal:
         if not coordinator_names:
             return []
         listed = {(item.name, item.role) for item in self._credentials}
-        return [
-            ServerProblem(
-                Credential(name, role, self._directory / "nodes" / name),
-                _UNLISTED_DESCRIPTIONS[role],
-                is_unreachable=not is_live,
-            )
-            for (name, role), is_live in self._fetch_servers(coordinator_names).items()
-            if (name, role) not in listed
+        problems, joined = [], []
+        for server in sorted(self._fetch_servers(coordinator_names), key=lambda item: item.name):
+            if (server.name, server.role) in listed:
+                continue
+            directory = self._directory / "nodes" / server.name
+            credential = Credential(server.name, server.role, directory, server.joined_address)
+            if server.joined_address is not None:
+                joined.append(credential)
+            else:
+                problems.append(
+                    ServerProblem(credential, _UNLISTED_DESCRIPTIONS[server.role], not server.is_live)
+                )
+        return problems + [
+            dataclasses.replace(item, description=f"{item.description}. {_JOINED_ADVICE}")
+            for item in self._probe_servers(step, joined)
         ]
 
-    def _fetch_servers(self, coordinator_names: Collection[str]) -> dict[tuple[str, CertificateRole], bool]:
-        """Return whether each stage member and coordinator is live.
+    def _fetch_servers(self, coordinator_names: Collection[str]) -> set[_Server]:
+        """Return the stage members, the joined workers and the coordinators.
 
         Without the leader's status, return only the leaders that `coordinator_names` name: a leader that the
         fleet file lacks has no known address. A renewal must also work without a leader, as after the expiry.
         """
         authority = CertificateAuthority.load(self._directory / AUTHORITY_DIRECTORY)
         endpoints = tuple(coordinator.get_endpoint() for coordinator in self.fleet.coordinators)
-        servers: dict[tuple[str, CertificateRole], bool] = {}
+        servers: set[_Server] = set()
         with tempfile.TemporaryDirectory() as directory, suppress(LivestageError):
             tls = authority.issue_certificate(PROBE_NAME, CertificateRole.OPERATOR, Path(directory))
             with ApiClient(ClientConfig(tls=tls, coordinators=endpoints), _STATUS_TIMEOUT_S) as client:
@@ -222,21 +240,26 @@ class Renewal:
                 for name in coordinator_names:
                     with suppress(LivestageError):
                         if leader := client.get_leader_response(name, PROBE_TIMEOUT_S).leader:
-                            servers[leader, CertificateRole.COORDINATOR] = True
+                            servers.add(_Server(leader, CertificateRole.COORDINATOR, is_live=True))
         return servers
 
 
-def _select_servers(status: ClusterStatus) -> dict[tuple[str, CertificateRole], bool]:
-    """Return whether each stage member and coordinator that is not revoked is live."""
-    workers = [worker for worker in status.workers if worker.stage is not None]
-    return {
-        (server.name, role): server.is_live
-        for role, servers in (
-            (CertificateRole.WORKER, workers),
-            (CertificateRole.COORDINATOR, status.coordinators),
+def _select_servers(status: ClusterStatus) -> set[_Server]:
+    """Omit those that are revoked."""
+    workers = {
+        _Server(
+            item.name,
+            CertificateRole.WORKER,
+            item.is_live,
+            split_address(item.address) if item.is_joined else None,
         )
-        for server in servers
-        if not server.is_revoked
+        for item in status.workers
+        if (item.stage is not None or item.is_joined) and not item.is_revoked
+    }
+    return workers | {
+        _Server(item.name, CertificateRole.COORDINATOR, item.is_live)
+        for item in status.coordinators
+        if not item.is_revoked
     }
 
 

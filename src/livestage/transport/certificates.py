@@ -31,9 +31,9 @@ VALIDITY = datetime.timedelta(days=3650)
 MAX_CLOCK_SKEW = datetime.timedelta(days=1)
 AUTHORITY_CERTIFICATE_NAME = "authority.crt"
 AUTHORITY_KEY_NAME = "authority.key"
+KEY_MODE = 0o600
 
-_KEY_MODE = 0o600
-_CLIENT_ONLY_ROLES = (*CLIENT_ROLES, CertificateRole.STORE_CLIENT)
+_CLIENT_ONLY_ROLES = (*CLIENT_ROLES, CertificateRole.TOKEN, CertificateRole.STORE_CLIENT)
 
 
 @dataclass(frozen=True)
@@ -53,19 +53,18 @@ class CertificateAuthority:
         key_path = directory / AUTHORITY_KEY_NAME
         if key_path.exists():
             raise InvalidInputError(f"directory = {str(directory)!r}: it already has an authority")
-        key = ec.generate_private_key(ec.SECP256R1())
+        key = create_key()
         name = x509.Name(
             [x509.NameAttribute(NameOID.COMMON_NAME, AUTHORITY_NAME_PREFIX + secrets.token_hex(8))]
         )
         certificate = (
-            _start_certificate(name, name, key, is_authority=True)
+            _start_certificate(name, name, key.public_key(), is_authority=True)
             .not_valid_after(datetime.datetime.now(datetime.UTC) + VALIDITY)
-            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
             .sign(key, hashes.SHA256())
         )
         directory.mkdir(parents=True, exist_ok=True)
         authority = cls(certificate, key, (certificate,))
-        replace_file(key_path, authority.encode_key(), _KEY_MODE)
+        replace_file(key_path, authority.encode_key(), KEY_MODE)
         replace_file(directory / AUTHORITY_CERTIFICATE_NAME, authority.encode_trusted())
         return authority
 
@@ -84,10 +83,10 @@ class CertificateAuthority:
         )
 
     def encode_key(self) -> bytes:
-        return _encode_key(self.key)
+        return encode_key(self.key)
 
     def encode_trusted(self) -> bytes:
-        return b"".join(certificate.public_bytes(serialization.Encoding.PEM) for certificate in self.trusted)
+        return encode_certificates(self.trusted)
 
     def has_issued(self, tls: TlsConfig) -> bool:
         """Return whether `tls` has a certificate of this authority, and its key."""
@@ -119,39 +118,89 @@ class CertificateAuthority:
         `hosts` are the DNS names and IP addresses by which browsers or etcd clients reach the node.
         Fleet nodes verify each other by name and role, and need none.
         """
-        try:
-            msgspec.convert(name, NodeName)
-        except msgspec.ValidationError:
-            raise InvalidInputError(
-                f"name = {name!r}: expected 1 to 63 lowercase letters, digits and inner hyphens"
-            ) from None
+        check_node_name(name)
         self.check_validity()
-        key = ec.generate_private_key(ec.SECP256R1())
-        subject = x509.Name(
-            [
-                x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role.value),
-                x509.NameAttribute(NameOID.COMMON_NAME, name),
-            ]
-        )
+        key = create_key()
+        certificate = self.sign_key(key.public_key(), name, role, hosts)
+        directory.mkdir(parents=True, exist_ok=True)
+        tls = get_tls_paths(directory, file_prefix)
+        replace_file(Path(tls.authority), self.encode_trusted())
+        replace_file(Path(tls.certificate), encode_certificates([certificate]))
+        replace_file(Path(tls.key), encode_key(key), KEY_MODE)
+        return tls
+
+    def sign_key(
+        self,
+        public_key: ec.EllipticCurvePublicKey,
+        name: str,
+        role: CertificateRole,
+        hosts: Sequence[str] = (),
+        lifetime: datetime.timedelta = VALIDITY,
+    ) -> x509.Certificate:
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if role not in _CLIENT_ONLY_ROLES:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         host_names = [_parse_host(host) for host in (get_server_hostname(name, role), *hosts)]
-        authority_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
-        certificate = (
-            _start_certificate(subject, self.certificate.subject, key, is_authority=False)
-            .not_valid_after(self.certificate.not_valid_after_utc)
+        subject = x509.Name([*_create_role_name(role), x509.NameAttribute(NameOID.COMMON_NAME, name)])
+        return self._sign_certificate(
+            _start_certificate(subject, self.certificate.subject, public_key, is_authority=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
-            .add_extension(x509.SubjectAlternativeName(host_names), critical=False)
-            .add_extension(authority_id, critical=False)
-            .sign(self.key, hashes.SHA256())
+            .add_extension(x509.SubjectAlternativeName(host_names), critical=False),
+            lifetime,
         )
-        directory.mkdir(parents=True, exist_ok=True)
-        tls = get_tls_paths(directory, file_prefix)
-        replace_file(Path(tls.authority), self.encode_trusted())
-        replace_file(Path(tls.certificate), certificate.public_bytes(serialization.Encoding.PEM))
-        replace_file(Path(tls.key), _encode_key(key), _KEY_MODE)
-        return tls
+
+    def create_issuer(self, roles: Sequence[CertificateRole]) -> Self:
+        """Return a subordinate authority, whose certificates are valid only if they have one of `roles`.
+
+        It has this authority's name. RFC 5280 exempts such a self-issued certificate from the path length of
+        0, and its certificates name an issuer that every node already trusts.
+        """
+        key, name = create_key(), self.certificate.subject
+        permitted: list[x509.GeneralName] = []
+        for role in roles:
+            domain = get_server_hostname("", role).lstrip(".")
+            permitted += [x509.DirectoryName(_create_role_name(role)), x509.DNSName(domain)]
+        certificate = self._sign_certificate(
+            _start_certificate(name, name, key.public_key(), is_authority=True).add_extension(
+                x509.NameConstraints(permitted, None), critical=True
+            ),
+            VALIDITY,
+        )
+        return type(self)(certificate, key, self.trusted)
+
+    def _sign_certificate(
+        self, builder: x509.CertificateBuilder, lifetime: datetime.timedelta
+    ) -> x509.Certificate:
+        expiry = min(datetime.datetime.now(datetime.UTC) + lifetime, self.certificate.not_valid_after_utc)
+        authority_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+        builder = builder.not_valid_after(expiry).add_extension(authority_id, critical=False)
+        return builder.sign(self.key, hashes.SHA256())
+
+
+def check_node_name(name: str) -> None:
+    try:
+        msgspec.convert(name, NodeName)
+    except msgspec.ValidationError:
+        raise InvalidInputError(
+            f"name = {name!r}: expected 1 to 63 lowercase letters, digits and inner hyphens"
+        ) from None
+
+
+def create_key() -> ec.EllipticCurvePrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def compute_serial_number(public_key: ec.EllipticCurvePublicKey) -> int:
+    """Return the serial number of every certificate of `public_key`, so that one key id revokes them all."""
+    return int.from_bytes(x509.SubjectKeyIdentifier.from_public_key(public_key).digest[1:])
+
+
+def encode_certificates(certificates: Sequence[x509.Certificate]) -> bytes:
+    return b"".join(certificate.public_bytes(serialization.Encoding.PEM) for certificate in certificates)
+
+
+def _create_role_name(role: CertificateRole) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role.value)])
 
 
 def get_tls_paths(directory: Path, file_prefix: str = "") -> TlsConfig:
@@ -180,7 +229,7 @@ def read_expiry_time(config: CoordinatorConfig) -> float:
 
 
 def _start_certificate(
-    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, *, is_authority: bool
+    subject: x509.Name, issuer: x509.Name, public_key: ec.EllipticCurvePublicKey, *, is_authority: bool
 ) -> x509.CertificateBuilder:
     now = datetime.datetime.now(datetime.UTC)
     key_usage = x509.KeyUsage(
@@ -198,11 +247,12 @@ def _start_certificate(
         x509.CertificateBuilder()
         .subject_name(subject)
         .issuer_name(issuer)
-        .public_key(key.public_key())
-        .serial_number(x509.random_serial_number())
+        .public_key(public_key)
+        .serial_number(compute_serial_number(public_key))
         .not_valid_before(now - MAX_CLOCK_SKEW)
         .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), critical=True)
         .add_extension(key_usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
     )
 
 
@@ -213,7 +263,7 @@ def _parse_host(host: str) -> x509.GeneralName:
         return x509.DNSName(host.removesuffix("."))  # TLS clients match an absolute name without its dot.
 
 
-def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+def encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )

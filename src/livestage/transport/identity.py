@@ -27,6 +27,7 @@ class CertificateRole(enum.Enum):
     OPERATOR = "operator"
     PRODUCER = "producer"
     MONITOR = "monitor"
+    TOKEN = "token"
     STORE_SERVER = "store-server"
     STORE_CLIENT = "store-client"
 
@@ -49,7 +50,9 @@ def get_server_hostname(name: str, role: CertificateRole = CertificateRole.COORD
 
 def parse_identity(peer_certificate: Mapping[str, Any] | None) -> Identity:
     """Return the identity in a verified certificate, given as `SSLSocket.getpeercert()` returns it."""
-    subject = dict(attribute for group in (peer_certificate or {}).get("subject", ()) for attribute in group)
+    groups = (peer_certificate or {}).get("subject", ())
+    # The first of repeated attributes counts, since an issuer's name constraint covers only that.
+    subject = dict(attribute for group in reversed(groups) for attribute in group)
     try:
         return Identity(subject["commonName"], CertificateRole(subject["organizationalUnitName"]))
     except (KeyError, ValueError):

@@ -84,7 +84,9 @@ class TimerFired(NamedTuple):
 
 
 class DrainRequested(NamedTuple):
-    timeout_s: float
+    reason: str
+    timeout_s: float | None
+    """`None` withdraws the request with this `reason`."""
 
 
 class ImageCorrupted(NamedTuple):

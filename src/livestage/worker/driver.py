@@ -82,8 +82,12 @@ class Worker:
         self._perform_actions(self.machine.start(disk_stage, damage, witness, revocations, start_time))
         self._handle_tick()
 
-    def start_drain(self, timeout_s: float) -> None:
-        self.handle_event(actions.DrainRequested(timeout_s))
+    def start_drain(self, timeout_s: float, reason: str = "signal") -> None:
+        self.handle_event(actions.DrainRequested(reason, timeout_s))
+
+    def withdraw_drain(self, reason: str) -> None:
+        """The drain ends once it has no reason left."""
+        self.handle_event(actions.DrainRequested(reason, None))
 
     def handle_message(self, sender: str, message: Message) -> None:
         now = self._environment.get_time()

@@ -92,6 +92,8 @@ class WorkerMachine:
         self.view: View | None = None
         self.session: StageSession | None = None
         self.drain_deadline: float | None = None
+        self._drain_deadlines: dict[str, float] = {}
+        """By reason."""
         self._manifest = manifest
         self._config = config
         self._outbox = Outbox(generator)
@@ -168,8 +170,8 @@ class WorkerMachine:
                 self._handle_tick()
             case actions.TimerFired(callback):
                 callback()
-            case actions.DrainRequested(timeout_s):
-                self._start_drain(timeout_s)
+            case actions.DrainRequested(reason, timeout_s):
+                self._update_drain(reason, timeout_s)
             case actions.ImageCorrupted(version, detail):
                 self._report.record_corruption(detail)
                 if self.session is not None:
@@ -185,6 +187,11 @@ class WorkerMachine:
     def may_serve_data(self, now: float) -> bool:
         """A member that has not heard a leader lately may have missed the revocation of a requester."""
         return self.session is None or self._revocations.has_lease(now)
+
+    def find_readiness_problem(self, now: float) -> str | None:
+        if self.view is None or not self._revocations.has_lease(now):
+            return "it hears no leader"
+        return self._report.refusal or self._report.get_disk_error()
 
     def check_invariants(self) -> None:
         stage = None if self.view is None else self.view.stage
@@ -335,11 +342,14 @@ class WorkerMachine:
         interval_s = IDLE_HEARTBEAT_INTERVAL_S if is_idle else self._heartbeat_interval_s
         return self._outbox.now - sent_time >= interval_s - TIMEOUTS.tick_s / 2
 
-    def _start_drain(self, timeout_s: float) -> None:
-        deadline = self._outbox.now + timeout_s
-        if self.drain_deadline is None or deadline < self.drain_deadline:
+    def _update_drain(self, reason: str, timeout_s: float | None) -> None:
+        previous = self._drain_deadlines.pop(reason, math.inf)
+        if timeout_s is not None:
+            self._drain_deadlines[reason] = min(previous, self._outbox.now + timeout_s)
+        if (deadline := min(self._drain_deadlines.values(), default=None)) != self.drain_deadline:
             self.drain_deadline = deadline
-            self._outbox.log_event("drain_started", timeout_s=timeout_s)
+            event = "drain_withdrawn" if timeout_s is None else "drain_started"
+            self._outbox.log_event(event, reason=reason, timeout_s=timeout_s)
             self._send_heartbeat(is_broadcast=True)
 
     def _report_changes(self) -> None:

@@ -7,8 +7,12 @@ import os
 import signal
 import sys
 import time
+from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
 
 from livestage.executor.call_queue import CallQueue
 from livestage.executor.cores import choose_thread_count, count_usable_cores
@@ -33,7 +37,11 @@ _START_TIME_INDEX = 19
 """Of `starttime` among the fields of `/proc/self/stat` that follow the command name."""
 
 
-def run_worker(config: WorkerConfig, startup_drain: StartupDrain) -> int:
+Service = Callable[[Worker, AsyncioEnvironment], Coroutine[Any, Any, None]]
+"""Runs on the worker's event loop until it is cancelled. An exception ends the worker."""
+
+
+def run_worker(config: WorkerConfig, startup_drain: StartupDrain, services: Sequence[Service] = ()) -> int:
     """Run until a drain ends or SIGINT arrives. Return the exit code."""
     start_time = _read_process_start_time()
     startup_drain.set_timeout(config.drain_timeout_s)
@@ -58,7 +66,7 @@ def run_worker(config: WorkerConfig, startup_drain: StartupDrain) -> int:
         refusal = installations.find_refusal(installations.current)
         gc.freeze()  # Keeps the imported modules out of every full collection.
         run_event_loop(
-            _serve(config, manifest, file_system, installations, refusal, start_time, startup_drain)
+            _serve(config, manifest, file_system, installations, refusal, start_time, startup_drain, services)
         )
     return 0
 
@@ -91,10 +99,13 @@ async def _serve(
     refusal: str | None,
     start_time: float,
     startup_drain: StartupDrain,
+    services: Sequence[Service],
 ) -> None:
     environment = AsyncioEnvironment(
         config.name, config.tls, manifest.job_id, max_bandwidth_mbps=config.max_bandwidth_mbps
     )
+    port = environment.listen(config.address, config.listen_host)  # It differs for the port 0.
+    config = replace(config, address=f"{config.address.rpartition(':')[0]}:{port}")
     create_executor = partial(RevisedExecutor, installations)
     queue = CallQueue(environment)
     background_files = BackgroundFileSystem(Path(config.data_directory), queue.executor_idle)
@@ -116,21 +127,29 @@ async def _serve(
         environment.run_callback(worker.start_drain, timeout_s)
         signal_received.set()
 
+    async def wait_for_drain() -> None:
+        await signal_received.wait()
+        while not worker.should_exit:
+            await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
+
     loop = asyncio.get_running_loop()
     loop.add_signal_handler(signal.SIGTERM, start_drain, config.drain_timeout_s)
     loop.add_signal_handler(signal.SIGINT, start_drain, 0.0)
     remaining_drain_s = startup_drain.finish_startup()
+    tasks: list[asyncio.Task[None]] = []
     try:
         environment.set_message_handler(worker.handle_message)
-        environment.listen(config.address, config.listen_host)
         worker.start(time.monotonic() - start_time)
         environment.log_event("worker_started", incarnation=worker.incarnation, refusal=refusal)
         if remaining_drain_s is not None:
             start_drain(remaining_drain_s)
-        await signal_received.wait()
-        while not worker.should_exit:
-            await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
+        tasks += [asyncio.create_task(service(worker, environment)) for service in services]
+        tasks.append(asyncio.create_task(wait_for_drain()))
+        for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
+            task.result()
         environment.log_event("worker_stopped", is_released=worker.is_released)
     finally:
+        for task in tasks:
+            task.cancel()
         environment.close()
         environment.join_lanes(_LANE_EXIT_TIMEOUT_S)

@@ -25,6 +25,10 @@ _PRODUCER_PATHS = ("/v1/batches", "/v1/leader/unreachable")
 
 
 def is_request_permitted(role: CertificateRole, method: str, path: str) -> bool:
+    if path == "/v1/join":
+        return role in (CertificateRole.TOKEN, CertificateRole.WORKER)
+    if role is CertificateRole.TOKEN:
+        return (method, path) == ("GET", "/v1/manifest")
     if role not in (CertificateRole.PRODUCER, CertificateRole.MONITOR):
         return role is CertificateRole.OPERATOR
     if method in ("GET", "HEAD"):

@@ -13,6 +13,7 @@ from livestage.coordinator.api.backup_routes import RESTORE_PATHS, BackupRoutes
 from livestage.coordinator.api.event_recorder import EventRecorder
 from livestage.coordinator.api.history_routes import HistoryRoutes
 from livestage.coordinator.api.http import ApiError, authorization_check, create_error_response
+from livestage.coordinator.api.join_routes import JoinRoutes
 from livestage.coordinator.api.log_routes import LogRoutes
 from livestage.coordinator.api.observers import ChangeNotifier
 from livestage.coordinator.api.permissions import is_request_permitted
@@ -182,6 +183,7 @@ async def serve_api(
     application.add_routes(ClusterRoutes(coordinator, config, notifier, probes, validations).list_routes())
     application.add_routes(StartRoutes(coordinator).list_routes())
     application.add_routes(BackupRoutes(coordinator, request_restart).list_routes())
+    application.add_routes(JoinRoutes(coordinator).list_routes())
     log_routes = LogRoutes(coordinator, config, keeper)
     application.add_routes(log_routes.list_routes())
     history_routes = HistoryRoutes(coordinator, history, validations)

@@ -213,6 +213,9 @@ class Controls:
 
         self._commands.append(add_record)
 
+    def request_command(self, add_command: Callable[[Draft], None]) -> None:
+        self._commands.append(add_command)
+
     def add_command(self, draft: Draft) -> bool:
         """Add the oldest waiting command, if there is one."""
         if not self._commands:

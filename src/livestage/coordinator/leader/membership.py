@@ -11,6 +11,7 @@ from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.drain_probes import DrainProbes
 from livestage.coordinator.leader.drains import (
     DrainForecast,
+    cancel_drain,
     clear_signal_deadline,
     estimate_copy_time,
     find_link_rate,
@@ -236,6 +237,10 @@ class Membership:
                 continue
             if heartbeat.drain_remaining_s is not None:
                 start_drain(roster, server, DrainKind.SIGNAL, heartbeat.drain_remaining_s)
+            elif server.member.drain is DrainKind.SIGNAL:
+                cancel_drain(roster, server)
+            else:
+                clear_signal_deadline(roster, server)
             if server.member.role is not Role.LEARNER:
                 continue
             if server.is_refused and not roster.is_replaying_for_proposal(server):

@@ -196,6 +196,7 @@ def _create_worker_status(
         drain_deadline=None if member.role is Role.RELEASED else member.drain_deadline,
         replacement_delay_s=None if worker.is_live else replacement_delay_s,
         is_revoked=member.name in leader.state.settings.revoked,
+        is_joined=member.name in leader.state.settings.joined_keys,
     )
 
 

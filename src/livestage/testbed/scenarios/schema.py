@@ -18,7 +18,7 @@ from livestage.protocol.job import (
     GradientBits,
     MatmulPrecision,
 )
-from livestage.provisioning.fleet_config import MAX_WORKER_COUNT
+from livestage.protocol.nodes import MAX_WORKER_COUNT
 from livestage.testbed.disks import DiskMode
 from livestage.testbed.network import DropDirection
 

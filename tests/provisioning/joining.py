@@ -1,0 +1,47 @@
+"""Workers that join with a token, as processes of the `livestage` command."""
+
+import contextlib
+import subprocess
+
+from tests.commands import ROOT, build_command, run_command
+
+
+def write_token(cluster, path, *options):
+    path.write_text(run_command("token", *options, cluster=cluster).stdout)
+    return path
+
+
+def list_join_arguments(cluster, token_path, name, data_directory):
+    address = cluster.client.config.coordinators[-1].api_address
+    return [
+        "worker",
+        "--join",
+        address,
+        "--token-file",
+        token_path,
+        "--name",
+        name,
+        "--data-directory",
+        data_directory,
+    ]
+
+
+@contextlib.contextmanager
+def run_process(command, log_path, **options):
+    with log_path.open("a") as log, subprocess.Popen(command, stderr=log, cwd=ROOT, **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def run_joined_worker(cluster, token_path, name, data_directory):
+    command = build_command(*list_join_arguments(cluster, token_path, name, data_directory))
+    return run_process(command, cluster.log_directory / f"{name}.log")
+
+
+def wait_for_worker(cluster, name, predicate=lambda worker: worker.is_live):
+    status = cluster.wait_for_status(
+        lambda status: any(item.name == name and predicate(item) for item in status.workers), 60, name
+    )
+    return next(item for item in status.workers if item.name == name)
