@@ -111,7 +111,7 @@ def test_update_replaces_only_the_keys_that_it_is_told_to(tmp_path):
     assert load_manifest(tmp_path / "nodes/third/manifest.json") == MANIFEST
     assert update_fleet(tmp_path, fleet, ["core"]) == ["core"]
     new_keys = read_files(tmp_path / "nodes" / "core", "*.key")
-    assert len(new_keys) == 3 and set(new_keys.values()).isdisjoint(keys.values())
+    assert len(new_keys) == 4 and set(new_keys.values()).isdisjoint(keys.values())
     with pytest.raises(InvalidInputError, match="fourth"):
         update_fleet(tmp_path, fleet, ["fourth"])
     with pytest.raises(InvalidInputError, match="coordinators differs"):

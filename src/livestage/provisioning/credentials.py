@@ -6,9 +6,10 @@ from pathlib import Path
 
 from livestage.protocol.config_files import replace_file
 from livestage.provisioning.fleet_config import FleetConfig, FleetCoordinator
+from livestage.storage.files import sync_paths
 from livestage.transport.certificates import CertificateAuthority, get_tls_paths
 from livestage.transport.identity import CertificateRole
-from livestage.transport.issuer import has_issuer, write_issuer
+from livestage.transport.issuer import ISSUER_NAME, has_issuer, write_issuer
 
 AUTHORITY_DIRECTORY = "authority"
 ETCD_AUTHORITY_DIRECTORY = "etcd-authority"
@@ -47,6 +48,7 @@ class Credential:
         """Give a coordinator an issuer of `authority`, unless it has one. Earlier releases wrote none."""
         if self.role is CertificateRole.COORDINATOR and not has_issuer(self.directory, authority):
             write_issuer(self.directory, authority)
+            sync_paths([self.directory / ISSUER_NAME, self.directory])
 
     def write_trusted(self, authority: CertificateAuthority) -> None:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)

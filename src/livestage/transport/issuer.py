@@ -7,7 +7,6 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from livestage.protocol.config_files import replace_file
 from livestage.protocol.errors import InvalidInputError
-from livestage.storage.files import sync_paths
 from livestage.transport.certificates import (
     KEY_MODE,
     CertificateAuthority,
@@ -24,7 +23,6 @@ def write_issuer(directory: Path, authority: CertificateAuthority) -> None:
     issuer = authority.create_issuer([CertificateRole.WORKER, CertificateRole.TOKEN])
     content = encode_certificates([issuer.certificate]) + issuer.encode_key()
     replace_file(directory / ISSUER_NAME, content, KEY_MODE)
-    sync_paths([directory / ISSUER_NAME, directory])
 
 
 def has_issuer(directory: Path, authority: CertificateAuthority) -> bool:
