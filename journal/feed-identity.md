@@ -99,3 +99,18 @@ The identity is a digest of values, so a key such as `missing` makes a fed file 
 | A digest of the file's lines up to its second row, in the partition's name | Chosen. A new file is refused if it starts with a partition's lines, and has another first row. Equal lines and equal keys cannot give that, so it stops no other feed |
 
 It costs 12 bytes a position, so a cursor has about 50 instead of 60. The earlier schemas remain for a file that was also saved in another notation.
+
+## The keys in the cursor, and rows without their empty cells
+
+Two repeats remained after a lost state file. Both changed a fed file's values, so that it looked new after a move.
+
+| Cause | Rejected | Chosen |
+|---|---|---|
+| Another key, and the file was saved in another notation | A digest of the stated keys alone. It refuses, but only the latest keys can be stated again, and a file that was fed under earlier ones can return later | The cursor has the stated keys after each change, up to 1 KiB, and above that their digest. A feed without its state applies the latest, and reads each new file's first rows under the earlier ones too |
+| A later JSON line has a new field, so each earlier row gained an empty cell | Omitting empty cells without naming the others: `1,` would equal `,1` | A row's digest has the name and the value of each filled cell |
+
+The first guess was that the first repeat needed a lost state file. It did not: an earlier schema has no layout for a file with another delimiter, and the error was
+taken for "not fed". The earlier schema is now extended from that file. The cost of the names: a file whose header is edited is in doubt, where it used to continue if the names kept their order.
+
+A batch with more files than a cursor holds still stops a feed that has lost its state file. Its other positions could go into the batch's header, but 64 KiB
+only moves the limit. Searching for the files whose ends give the cursor's digest fails once one of them is deleted. Neither was built.

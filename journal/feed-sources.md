@@ -29,7 +29,22 @@ JSON lines are still decoded by a Python loop, several times for each file, and 
 ## Prometheus
 
 It has no offsets, so one is made of the sample's time and its index among the samples of that time. That holds only for times whose samples are all stored, hence `delay`.
-The API cannot list samples by their arrival, so a later one is missed. After each window the reader asks for the last sample of the one before: retention deletes the oldest first, so that proves that it has left no gap.
+After each window the reader asks for the last sample of the one before: retention deletes the oldest first, so that proves that it has left no gap.
+
+The API cannot list samples by their arrival, so at first a later one was missed. Now the position has the number of samples since the start of the previous hour, and the
+reader counts them again. An hour leaves the count only after a sample two hours later was read, and by then Prometheus accepts none for it.
+
+| Rejected | Why |
+|---|---|
+| `sum(count_over_time(...))` | It drops the metric's name, so two metrics with equal labels collide. The start of its range also differs between Prometheus 2 and 3 |
+| No count of hours that are old by the clock | After an outage of remote writes, old hours are still being filled |
+| Feeding the late samples to a model that takes rows | A count does not say which they are, and a cursor cannot hold a set. Series are sets, so they are simply read again |
+
+The cost is that a history is downloaded three times. Only one of them is converted to rows.
+
+## Partitioned data sets
+
+A part's `KEY=VALUE` directories become columns. The first version stopped there, and the forecaster then trained on `year`, `month`, `day` and `hour` as gauges. A key is now never proposed as values.
 
 ## Pacing
 

@@ -120,7 +120,7 @@ def test_lag_counts_the_unread_records(broker, monkeypatch):
     broker.send_rows(0, 30)
     source, row_count = open_source(parse_location(broker.url), Schema(), Notices()), 0
     for rows in iterate_all_rows(source):
-        assert source.describe_lag() == f"{30 - (row_count := row_count + len(rows))} records"
+        assert source.get_lag() == (30 - (row_count := row_count + len(rows)), "records")
     assert row_count == 30
 
 

@@ -4,10 +4,10 @@ import os
 
 import pytest
 
-from livestage.feed.cursors import MAX_STATED_KEYS
 from livestage.feed.files import access
 from livestage.feed.schema import Layout, Role
 from livestage.feed.source import SourceChangedError
+from livestage.feed.stated_keys import MAX_HISTORY_BYTES
 from tests.feed.receivers import HEADER, append_text, format_rows
 from tests.feed.trials import compress_file, replace_file, wait_for_stable_signatures
 
@@ -74,20 +74,15 @@ def test_source_without_any_header_takes_its_stated_layout(trial):
     assert trial.list_indices() == list(range(20))
 
 
-@pytest.mark.parametrize(
-    ("keys", "name"), [({"columns": {"time": Role.IGNORE}}, "columns.time"), ({"missing": ("0",)}, "missing")]
-)
-def test_stated_key_that_the_state_file_lacks_must_be_given_again(trial, keys, name):
+@pytest.mark.parametrize("keys", [{"columns": {"time": Role.IGNORE}}, {"missing": ("0",)}])
+def test_stated_key_that_the_state_file_lacks_comes_from_the_cursor(trial, keys):
     trial.write_rows("a.csv", 0, 10)
     trial.run_feed(**keys)
     append_text(trial.spool / "a.csv", format_rows(10, 12))
     trial.run_feed()
     compress_file((trial.spool / "a.csv").rename(trial.spool / "zold" / "a.csv"))
     trial.state_path.unlink()
-    for _ in range(2):
-        with pytest.raises(SourceChangedError, match=rf"lacks the schema's keys \['{name}'\]"):
-            trial.run_feed()
-    trial.run_feed(**keys)
+    trial.run_feed()
     trial.write_rows("b.csv", 12, 14)
     trial.run_feed()
     assert trial.list_indices() == list(range(14))
@@ -116,7 +111,7 @@ def test_moved_file_is_refused_after_a_key_has_changed_its_values(trial, keys, i
 
 
 @pytest.mark.parametrize("text", ["0,1000\n1,1001\n", "0,1000\r\n", "0,1000"])
-def test_moved_file_is_refused_with_an_older_value_of_a_key_in_an_old_state_file(trial, text):
+def test_moved_file_continues_with_an_older_value_of_a_key_in_an_old_state_file(trial, text):
     trial.write_rows("a.csv", 10, 12)
     trial.run_feed(missing=("0",))
     old_state = trial.state_path.read_bytes()
@@ -124,25 +119,28 @@ def test_moved_file_is_refused_with_an_older_value_of_a_key_in_an_old_state_file
     trial.run_feed(missing=("-1",))
     append_text(path.rename(trial.spool / "c.csv"), "\n" + format_rows(2, 4))
     trial.state_path.write_bytes(old_state)
-    with pytest.raises(SourceChangedError, match=r"c\.csv starts with rows that were fed"):
+    with pytest.raises(SourceChangedError, match=r"c\.csv starts with the . rows that were read from b"):
         trial.run_feed()
-    trial.run_feed(missing=("-1",), continued_files=["c.csv"])
+    trial.run_feed(continued_files=["c.csv"])
     assert trial.list_indices() == [10, 11, *range(len(text.split())), 2, 3]
 
 
-def test_moved_file_is_refused_without_a_key_that_the_cursor_has_no_room_for(trial):
-    names = [f"a{index}" for index in range(MAX_STATED_KEYS)]
-    lines = (HEADER + format_rows(0, 4)).splitlines()
-    cells = [",".join(names), *["1," * (len(names) - 1) + "1"] * 4]
-    (path := trial.spool / "a.csv").write_text("".join(map("{},{}\n".format, lines, cells)))
-    columns = dict.fromkeys(names, Role.IGNORE)
-    trial.run_feed(columns=columns | {"time": Role.IGNORE})
-    compress_file(path.rename(trial.spool / "zold" / "a.csv"))
+@pytest.mark.parametrize("should_forget", [False, True])
+def test_keys_that_the_cursor_has_no_room_for_must_be_stated_again(trial, should_forget):
+    path, cells = trial.write_rows("a.csv", 0, 4), ("x" * MAX_HISTORY_BYTES,)
+    trial.run_feed(missing=(*cells, "0"))
+    replace_file(path, path.read_text().replace(",", ";"))
+    trial.write_rows("b.csv", 4, 6)
     trial.state_path.unlink()
-    with pytest.raises(SourceChangedError, match=r"a\.csv\.gz starts with rows that were fed"):
-        trial.run_feed(columns=columns)
-    trial.run_feed(columns=columns | {"time": Role.IGNORE})
-    assert trial.list_indices() == list(range(4))
+    for keys in ({}, {"missing": cells}):
+        with pytest.raises(SourceChangedError, match="lacks the schema's keys"):
+            trial.run_feed(**keys)
+    if should_forget:
+        path.unlink()
+    trial.run_feed(**{"should_forget": True} if should_forget else {"missing": (*cells, "0")})
+    trial.write_rows("c.csv", 6, 8)
+    trial.run_feed()
+    assert trial.list_indices() == list(range(8))
 
 
 def test_new_file_with_the_titles_of_a_removed_one_is_fed_after_a_key_has_changed(trial):
@@ -193,11 +191,20 @@ def test_feed_continues_without_its_state_file_after_a_batch_of_many_files(trial
     assert trial.list_indices() == list(range(102))
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="neither digest of the cursor matches")
-def test_moved_file_in_another_notation_is_refused_after_a_key_has_changed_without_a_state_file(trial):
-    path = trial.write_rows("a.csv", 0, 10)
+@pytest.mark.parametrize("is_state_lost", [False, True])
+@pytest.mark.parametrize("is_key_earlier", [False, True])
+def test_moved_file_in_another_notation_is_refused_after_a_key_has_changed(
+    trial, is_state_lost, is_key_earlier
+):
+    text = (path := trial.write_rows("a.csv", 0, 10)).read_text()
     trial.run_feed()
-    replace_file(path, path.read_text().replace(",", ";"), "b.csv")
-    trial.state_path.unlink()
-    with pytest.raises(SourceChangedError):
+    path.unlink()
+    if is_key_earlier:
+        trial.write_rows("c.csv", 10, 12)
         trial.run_feed(missing=("0",))
+    (trial.spool / "b.csv").write_text(text.replace(",", ";"))
+    if is_state_lost:
+        trial.state_path.unlink()
+    for _ in range(2):
+        with pytest.raises(SourceChangedError, match=r"b\.csv starts with rows that were fed"):
+            trial.run_feed(missing=("0",))

@@ -1,6 +1,5 @@
 """A real Prometheus, whose samples `promtool` has imported."""
 
-import contextlib
 import json
 import subprocess
 import time
@@ -16,7 +15,7 @@ from livestage.feed.source import SourceChangedError
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
 from tests.commands import run_command
-from tests.feed.receivers import JOB, CrashError, FakeCluster
+from tests.feed.receivers import JOB, CrashError, FakeCluster, feed_source
 from tests.feed.servers import (
     CallbackNotices,
     Server,
@@ -123,20 +122,45 @@ def test_lost_samples_stop_the_feed(server, tmp_path):
     assert cluster.list_values() == [*range(24), 24, 27, 30, 33]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no query covers the times before the position")
-def test_sample_that_is_stored_later_than_delay_is_fed_or_reported(server, tmp_path):
-    def store_samples(cell, indices):
-        lines = [f'late{{cell="{cell}"}} {index} {START_TIME + INTERVAL_S * index}\n' for index in indices]
-        server.kill_process()
-        import_samples(server.directory, "".join(lines) + "# EOF\n")
-        server.start_process()
+def store_samples(server, name, indices_by_cell):
+    """A sample's value is its index, plus 100 times its cell."""
+    lines = [
+        f'{name}{{cell="{cell}"}} {100 * cell + index} {START_TIME + INTERVAL_S * index}\n'
+        for cell, indices in indices_by_cell.items()
+        for index in indices
+    ]
+    server.kill_process()
+    import_samples(server.directory, "".join(lines) + "# EOF\n")
+    server.start_process()
 
-    store_samples(0, [0, 1, 3, 4, 5, 6])
-    feed_url(create_url(server, "late", 5), cluster := FakeCluster(), tmp_path, rows_per_batch=1)
-    store_samples(1, [2])
-    with contextlib.suppress(SourceChangedError):
-        notices = feed_url(create_url(server, "late"), cluster, tmp_path, rows_per_batch=1)
-        assert sorted(cluster.list_values()) == list(range(7)) or any("delay" in item for item in notices)
+
+@pytest.mark.parametrize("late_index", [30, 61, 64])
+def test_sample_that_is_stored_later_than_delay_is_fed_or_reported(server, tmp_path, late_index):
+    """The last sample that was read has the index 64, in the second hour."""
+    name, indices = f"late{late_index}", [index for index in range(80) if index != late_index]
+    store_samples(server, name, {0: indices, 1: range(80)})
+    feed_url(create_url(server, name, 65), cluster := FakeCluster(), rows_per_batch=1)
+    feed_url(create_url(server, name, 65), series_cluster := FakeCluster(), tmp_path, job=JOB)
+    store_samples(server, name, {0: [late_index]})
+    with pytest.raises(SourceChangedError, match=r"1 more samples .*`delay`.*--continue-file samples"):
+        feed_url(create_url(server, name), cluster, rows_per_batch=1)
+    feed_url(create_url(server, name, 70), cluster, rows_per_batch=1, continued_files=["samples"])
+    feed_url(create_url(server, name), cluster, rows_per_batch=1)
+    assert sorted(cluster.list_values()) == [*indices, *range(100, 180)]
+    batcher, _ = feed_source(parse_location(create_url(server, name)), series_cluster, tmp_path, job=JOB)
+    values = [list(series.values) for series in batcher.dataset.iterate_series(name)]
+    assert values == [list(range(80)), list(range(100, 180))] and batcher.get_cursor().row_count == 160
+
+
+def test_running_reader_counts_an_hour_again_before_it_leaves_the_count(server):
+    store_samples(server, "running", {0: range(10, 130)})
+    gaps, is_stored = [], False
+    url = parse_location(create_url(server, "running"))
+    for block in prometheus.PrometheusReader(url, lambda *gap: gaps.append(gap), False).read_blocks({}):
+        if block.entries and not is_stored:
+            is_stored = True
+            store_samples(server, "running", {0: [5]})
+    assert len(gaps) == 1 and "1 more samples" in gaps[0][1]
 
 
 @pytest.mark.parametrize(

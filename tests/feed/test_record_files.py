@@ -1,6 +1,5 @@
 """Parquet and JSON lines give the batches of the same rows in CSV, and have the identity of files."""
 
-import contextlib
 import gzip
 import json
 
@@ -179,46 +178,60 @@ def test_record_that_resembles_a_header_or_a_row_count_is_a_row(tmp_path, suffix
     assert read_table(path) == {"text": ["a", text, "b", text]}
 
 
-CHANGED_DIGEST = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a new field changes the digest of the earlier rows"
-)
-
-
-@pytest.mark.parametrize("has_new_field", [False, pytest.param(True, marks=CHANGED_DIGEST)])
+@pytest.mark.parametrize("has_new_field", [False, True])
 def test_renamed_json_lines_file_is_not_fed_again_without_a_state_file(trial, has_new_field):
     (path := trial.spool / "a.jsonl").write_text(format_lines(0, 8))
     feed_source(trial.spool, cluster := FakeCluster())
     append_text(path, json.dumps({"time": 8, "value": 1008} | ({"load": 1} if has_new_field else {})) + "\n")
     path.rename(trial.spool / "done.jsonl")
-    with contextlib.suppress(SourceChangedError):
+    with pytest.raises(SourceChangedError, match=r"done\.jsonl starts with the 8 rows"):
         feed_source(trial.spool, cluster)
     assert cluster.list_values() == list(range(1000, 1008))
 
 
-@pytest.mark.xfail(
-    raises=SourceChangedError, strict=True, reason="a new field changes the digest of the earlier rows"
-)
 def test_json_lines_file_continues_after_a_line_with_a_new_null_field(trial):
     (path := trial.spool / "a.jsonl").write_text(format_lines(0, 7))
     trial.run_feed()
     append_text(path, '{"time": 7, "value": 1007, "load": null}\n')
     trial.run_feed()
-    assert trial.list_indices() == list(range(8))
+    append_text(path, '{"time": 8, "value": 1008, "load": 1}\n')
+    with pytest.raises(InvalidInputError, match=r'columns\.NAME = "ignore"'):
+        trial.run_feed()
+    trial.run_feed(columns={"load": Role.IGNORE})
+    assert trial.list_indices() == list(range(9))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the id has the file's name, not the key")
-def test_parts_of_a_parquet_partition_are_one_series(tmp_path):
-    times = pd.date_range("2024-01-01", periods=96, freq="h").repeat(2)
-    frame = pd.DataFrame({"time": times, "site": ["x", "y"] * 96, "load": np.arange(192) % 7 + 0.5})
+@pytest.mark.parametrize(
+    "keys", [["site"], ["date"], ["site", "date"], ["year", "month", "day", "site"], ["date", "hour"]]
+)
+@pytest.mark.parametrize("sites", [["x/é y", "z"], ["007", "7"], ["x"]])
+def test_parts_of_a_parquet_partition_are_one_series(tmp_path, keys, sites):
+    times = pd.date_range("2024-01-30", periods=96, freq="h").repeat(len(sites))
+    frame = pd.DataFrame({"time": times, "site": sites * 96, "load": np.arange(len(times)) % 7 + 0.5})
+    frame = frame.drop(columns="site") if len(sites) == 1 and "site" not in keys else frame
+    write_frame(frame, path := tmp_path / "dataset.csv")
+    frame = frame.assign(**{key: getattr(times, key) for key in keys if key != "site"})
     for _, day_frame in frame.groupby(times.day):
-        day_frame.to_parquet(tmp_path, partition_cols=["site"], index=False)
-    assert [len(series.values) for series in load_series(tmp_path)] == [96, 96]
+        day_frame.to_parquet(tmp_path / "parts", partition_cols=keys, index=False)
+    actual, expected = (
+        [(s.name, list(s.values)) for s in load_series(p)] for p in (tmp_path / "parts", path)
+    )
+    assert actual == expected and len(actual) == len(sites)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each number is converted to float64")
-def test_parquet_integer_above_2_to_the_53_is_exact_or_refused(tmp_path):
-    values = [2**53 + offset for offset in (1, 3, 5, 7)]
-    write_frame(pd.DataFrame({"value": values}), path := tmp_path / "a.parquet")
-    with contextlib.suppress(InvalidInputError):
-        feed_source(path, cluster := FakeCluster())
-        assert cluster.list_values() == values
+@pytest.mark.parametrize("suffix", [".parquet", ".jsonl"])
+def test_partition_keys_are_columns_unless_the_file_has_them(tmp_path, suffix):
+    (directory := tmp_path / "site=a%3Db" / "zone=__HIVE_DEFAULT_PARTITION__" / "value=9").mkdir(parents=True)
+    write_frame(pd.DataFrame({"value": [1, 2]}), directory / f"part-0{suffix}")
+    table = read_table(tmp_path, columns={"zone": Role.TEXT})
+    assert table == {"value": [1, 2], "site": ["a=b"] * 2, "zone": [""] * 2}
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".jsonl", ".csv"])
+def test_integer_above_2_to_the_53_is_exact_or_refused(tmp_path, suffix):
+    values = [2**53, -(2**60), 1, 2**53 + 1]
+    write_frame(pd.DataFrame({"value": values}), path := tmp_path / f"a{suffix}")
+    with pytest.raises(InvalidInputError, match=r"'9007199254740993' is an integer.*columns\.value = .text"):
+        feed_source(path, FakeCluster())
+    assert read_table(path, large_integers="round") == {"value": list(map(float, values))}
+    assert read_table(path, columns={"value": Role.TEXT}) == {"value": list(map(str, values))}

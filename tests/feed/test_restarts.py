@@ -1,7 +1,6 @@
 """A feed continues after a restore of the job, with an old or lost state file, and in a successor."""
 
 import json
-import math
 import shutil
 import sqlite3
 import struct
@@ -347,12 +346,13 @@ def test_cursor_has_the_documented_digests(trial):
     """Jobs store them, so a later release must compute the same ones."""
     (trial.spool / "a.csv").write_text("value,site,load\n1000,x,\n1001,07,0.5\n")
     trial.run_feed(rows_per_batch=2, columns={"site": Role.TEXT})
-    first = xxhash.xxh3_64_intdigest(struct.pack("<4d", math.nan, math.nan, 1000, 0) + b"\xff\xffx\xff")
-    second = xxhash.xxh3_64_intdigest(struct.pack("<4d", 0.5, 7, 1001, 0) + b"\xff\xff\xff", first)
+    load, site, value = map(xxhash.xxh3_64_intdigest, (b"load", b"site", b"value"))
+    first = xxhash.xxh3_64_intdigest(struct.pack("<Qd", value, 1000) + b"\xffsite\xffx")
+    second = xxhash.xxh3_64_intdigest(struct.pack("<QdQdQd", load, 0.5, site, 7, value, 1001), first)
     text_digest = 0
     for line in (b"value,site,load", b"1000,x,", b"1001,07,0.5"):
         text_digest = xxhash.xxh3_64_intdigest(line, text_digest)
     partition = f"{first:016x}{text_digest >> 16:012x}"
     total = xxhash.xxh3_64_intdigest(f"{partition} 2 {second}".encode())
-    expected = ["rows/1", total, {partition: [2, second, "a.csv"]}, ["columns.site"]]
+    expected = ["rows/1", total, {partition: [2, second, "a.csv"]}, [{"columns": {"site": "text"}}]]
     assert json.loads(read_cursor(trial.cluster.batches[0])) == expected

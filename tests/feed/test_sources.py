@@ -7,6 +7,11 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from livestage.feed.files import scanner
+from livestage.feed.files.csv_input import ReadOptions
+from livestage.feed.files.identity import FileIndex
+from livestage.feed.files.opening import create_source
+from livestage.feed.notices import Notices
 from livestage.feed.producer import create_stream
 from livestage.feed.rows import Rows
 from livestage.feed.schema import Schema
@@ -16,7 +21,7 @@ from livestage.feed.stream import ResumeOptions
 from livestage.feed.submission import Submitter
 from livestage.protocol.errors import InvalidInputError
 from tests.commands import ROOT
-from tests.feed.receivers import CrashError, FakeCluster, create_test_batcher
+from tests.feed.receivers import CrashError, FakeCluster, append_text, create_test_batcher, format_rows
 from tests.feed.servers import feed_through_crashes, feed_url
 
 
@@ -85,3 +90,17 @@ def test_reader_that_ignores_its_position_repeats_no_row(write_reader):
     with pytest.raises(InvalidInputError, match="cannot load the source"):
         feed_url(f"{url}2", cluster)
     assert len(cluster.batches) == 25
+
+
+def test_lag_of_a_growing_file_falls_with_each_block(trial, monkeypatch):
+    monkeypatch.setattr(scanner, "MAX_BLOCK_BYTES", 90)
+    path, lags, positions = trial.write_rows("a.csv", 100, 120), [], {}
+    source = create_source(path, Schema(), Notices(), ReadOptions(should_follow=True), FileIndex())
+    source.prepare_schema()
+    for _, chunk in zip(range(7), source.read_chunks(positions), strict=False):
+        lags.append(source.get_lag().value)
+        if chunk is None:
+            append_text(path, format_rows(120, 140))
+        else:
+            positions[chunk.partition] = chunk.get_position()
+    assert lags == [101, 11, 0, 0, 90, 0, 0]

@@ -4,12 +4,13 @@ import json
 import subprocess
 
 import pytest
+import urllib3
 
 from livestage.protocol.batches import read_cursor
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import build_command, read_json, run_command
 from tests.feed.receivers import JOB, FakeCluster, feed_source
-from tests.feed.servers import Broker
+from tests.feed.servers import Broker, find_free_ports
 
 pytestmark = pytest.mark.cluster
 
@@ -21,10 +22,13 @@ def test_topic_is_trained_on_once_through_crashes_of_the_feed_and_the_leader(tmp
     feed_source(path, expected := FakeCluster(), job=JOB)
     (broker := Broker()).send_records(records[:150])
     with LocalCluster(tmp_path / "cluster", JOB, 2 * JOB.stage_count, store="etcd") as cluster:
-        command = build_command("feed", broker.url, "--follow", "--period=0.1", cluster=cluster)
+        options = "--follow", "--period=0.1", f"--metrics-port={(port := find_free_ports(1)[0])}"
+        command = build_command("feed", broker.url, *options, cluster=cluster)
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as feed:
             try:
                 cluster.client.wait_for_commit(3, timeout_s=120)
+                metrics = urllib3.request("GET", f"http://127.0.0.1:{port}/metrics").data.decode()
+                assert 'livestage_feed_lag_records{producer="feed-traffic"} 0.0' in metrics
                 cluster.kill_node(cluster.client.get_status().leader)
                 cluster.client.wait_for_commit(20, timeout_s=120)
             finally:

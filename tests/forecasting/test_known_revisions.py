@@ -109,13 +109,18 @@ def test_plan_that_is_longer_than_the_retention_keeps_its_past(tmp_path, monkeyp
         assert list_known_values(live.iterate_series(OPTIONS)) == expected
 
 
-@pytest.mark.parametrize(("plan_name", "is_reported"), [("a.csv", False), ("plan.csv", True)])
-def test_batch_whose_targets_lack_known_values_is_reported(tmp_path, plan_name, is_reported):
+@pytest.mark.parametrize("plan_row_count", [50, 1])
+@pytest.mark.parametrize("plan_name", ["a.csv", "plan.csv"])
+def test_batch_is_reported_only_if_no_file_has_known_values_for_its_targets(
+    tmp_path, plan_name, plan_row_count
+):
     rows = [line.split(",") for line in write_events(tmp_path / "load.csv", 50, []).read_text().splitlines()]
-    for name, column in (("load.csv", 2), (plan_name, 3)):
-        (tmp_path / name).write_text("".join(f"{row[0]},{row[1]},{row[column]}\n" for row in rows))
+    for name, column, count in (("load.csv", 2, 50), (plan_name, 3, plan_row_count)):
+        (tmp_path / name).write_text(
+            "".join(f"{row[0]},{row[1]},{row[column]}\n" for row in rows[: count + 1])
+        )
     _, notices = feed_source(tmp_path, FakeCluster(), job=JOB, rows_per_batch=4, schema=SCHEMA)
-    assert any("a batch has no loss" in notice for notice in notices) == is_reported
+    assert any("a batch has no loss" in notice for notice in notices) == (plan_row_count == 1)
 
 
 def test_update_to_another_known_column_stops_a_feed_and_a_followed_forecast(tmp_path):

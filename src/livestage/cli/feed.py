@@ -29,6 +29,7 @@ if TYPE_CHECKING:
     from livestage.client.client import Client
     from livestage.feed.batcher import Batcher
     from livestage.feed.proposer.proposal import SeriesProposer
+    from livestage.feed.source import Lag
     from livestage.feed.submission import FeedProgress
     from livestage.protocol.job import JobConfig, JobManifest, TensorSchema
 
@@ -77,7 +78,7 @@ class ProgressPrinter:
     def __init__(self) -> None:
         self._next_print_time = 0.0
 
-    def print_progress(self, progress: "FeedProgress", lag: str | None) -> None:
+    def print_progress(self, progress: "FeedProgress", lag: "Lag | None") -> None:
         if time.monotonic() >= self._next_print_time:
             self._next_print_time = time.monotonic() + PROGRESS_INTERVAL_S
             suffix = f", and the source's lag is {lag}" if lag else ""
@@ -269,6 +270,10 @@ def feed_batches(
             help="A file whose identity is in doubt was fed: skip as many rows as were read.",
         ),
     ] = None,
+    metrics_port: Annotated[
+        int | None,
+        typer.Option(min=1, max=65535, help="Serve the lag to Prometheus on this port of 127.0.0.1."),
+    ] = None,
     dry_run: Annotated[
         Path | None,
         typer.Option(
@@ -347,6 +352,10 @@ def feed_batches(
         state = resources.enter_context(open_state([] if steps else state_paths))
         on_progress = ProgressPrinter().print_progress if client else lambda *_: None
         submitter = Submitter(receiver, producer, print_notice, period, timeout, on_progress)
+        if metrics_port is not None:
+            from livestage.feed.metrics import serve_metrics
+
+            resources.enter_context(serve_metrics(submitter, metrics_port))
         if client is not None:
             tracker = ModelTracker(manifest, client.get_current_manifest, batcher, create_batcher)
             submitter.refresh_model = tracker.refresh_model

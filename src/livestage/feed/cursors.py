@@ -10,12 +10,12 @@ from msgspec import Struct
 
 from livestage.feed.batcher import SeriesCursor
 from livestage.feed.source import Position, SourceChangedError
+from livestage.feed.stated_keys import KeyHistory, pack_history
 from livestage.protocol.batches import MAX_CURSOR_BYTES
 
 CURSOR_FORMAT_VERSION = 1
 RECENT_PARTITION_COUNT = 16
 """A cursor has this many positions, or more if its batch has advanced more and they fit."""
-MAX_STATED_KEYS = 16
 
 
 class RowsCursor(Struct, frozen=True, array_like=True, tag=f"rows/{CURSOR_FORMAT_VERSION}"):
@@ -23,8 +23,8 @@ class RowsCursor(Struct, frozen=True, array_like=True, tag=f"rows/{CURSOR_FORMAT
     """Of the positions in all partitions."""
     recent: dict[str, Position] = {}
     """The most recently advanced ones, the latest last."""
-    stated_keys: tuple[str, ...] = ()
-    """Those of the schema that a user has set. Without them, the same file can give other rows."""
+    stated_keys: KeyHistory | int = ()
+    """From `pack_history`."""
 
 
 class WindowsCursor(Struct, frozen=True, array_like=True, tag=f"series/{CURSOR_FORMAT_VERSION}"):
@@ -82,10 +82,10 @@ class PositionTable:
         self.digest ^= _compute_digest(partition, position)
         self._changed.add(partition)
 
-    def create_cursor(self, stated_keys: Iterable[str]) -> tuple[RowsCursor, Mapping[str, Position]]:
+    def create_cursor(self, stated_keys: KeyHistory) -> tuple[RowsCursor, Mapping[str, Position]]:
         """Also return the positions that must be stored before the cursor is submitted."""
         count = max(RECENT_PARTITION_COUNT, len(self._changed))
-        keys = tuple(sorted(stated_keys, key=lambda key: ("." in key, key))[:MAX_STATED_KEYS])
+        keys = pack_history(stated_keys)
         size, recent = len(msgspec.json.encode(RowsCursor(self.digest, {}, keys))), dict[str, Position]()
         for partition in itertools.islice(reversed(self.positions), count):
             position = self.positions[partition]

@@ -36,10 +36,11 @@ from livestage.feed.files.scanner import FileScanner, list_text_digests
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES
 from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.rows import Rows
-from livestage.feed.schema import INDEX_FORMAT, Role, SchemaError
-from livestage.feed.schema_options import create_stated_schema, list_stated_keys, override_keys
+from livestage.feed.schema import INDEX_FORMAT, Role, Schema, SchemaError
+from livestage.feed.schema_options import create_stated_schema, override_keys
 from livestage.feed.source import Chunk, Position, SourceChangedError
 from livestage.feed.state import FeedState
+from livestage.feed.stated_keys import extend_history
 from livestage.feed.steps import FixedBatches, create_mismatch_error
 from livestage.feed.submission import Submitter
 from livestage.protocol.digests import compute_digest, compute_stream_digest
@@ -240,10 +241,12 @@ class Migration:
     def _prepare_schema(self, log: ReadLog | None) -> None:
         """The log's options set the keys, and so do its roles if the files still have their columns."""
         source, roles = self._source, dict[str, Role]()
+        keys = create_stated_schema(**log.checkpoint["options"]) if log and log.checkpoint else Schema()
+        if not self._is_series:
+            keys = structs.replace(keys, large_integers="round")  # As the earlier releases did.
+        source.schema, history = override_keys(keys, source.schema), self._state.properties.stated_keys
+        self._state.properties.stated_keys = extend_history((), override_keys(keys, history[-1]))
         if log and log.checkpoint:
-            logged_schema = create_stated_schema(**log.checkpoint["options"])
-            source.schema = override_keys(logged_schema, source.schema)
-            self._state.properties.stated_keys |= list_stated_keys(logged_schema)
             stored = log.checkpoint["batcher_state"][1]
             has_series = isinstance(stored, dict) or any(len(item) > 5 for item in stored)
             if stored and has_series != self._is_series:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from livestage.feed.batcher import Batcher, SeriesBatcher
+from livestage.feed.cursors import RowsCursor, decode_cursor
 from livestage.feed.files.access import escape_name
 from livestage.feed.files.csv_input import ReadOptions
 from livestage.feed.files.opening import create_source
@@ -19,10 +20,11 @@ from livestage.feed.records.record_source import RecordSource
 from livestage.feed.row_stream import RowStream
 from livestage.feed.rows import RejectedRow
 from livestage.feed.schema import Schema
-from livestage.feed.schema_options import list_stated_keys, merge_schemas
+from livestage.feed.schema_options import merge_schemas
 from livestage.feed.series_stream import SeriesStream
 from livestage.feed.source import Source, SourceChangedError
 from livestage.feed.state import FeedState
+from livestage.feed.stated_keys import extend_history, unpack_history
 from livestage.feed.stream import ResumeOptions, Stream
 from livestage.feed.submission import Submitter
 from livestage.protocol.errors import InvalidInputError
@@ -50,11 +52,11 @@ def feed_stream(
 ) -> Stream:
     """Return when the source has ended."""
     stored, records = state.properties.schema, state.index.records
-    schema = options.stated_schema if stored is None else merge_schemas(stored, options.stated_schema)
+    stated = _restore_keys(batcher, submitter, state, options)
+    schema = stated if stored is None else merge_schemas(stored, stated)
     if stored and schema != stored:
-        state.index.earlier_schemas += [stored] * (stored not in state.index.earlier_schemas)
+        state.index.add_earlier_schemas([stored])
         records.update({name: structs.replace(record, signature=None) for name, record in records.items()})
-    state.properties.stated_keys |= list_stated_keys(options.stated_schema)
     source_path = escape_name(str(path.absolute() if isinstance(path, Path) else path))
     if state.is_inherited and source_path != state.properties.source_path:
         records.clear()  # A successor's new input may reuse the names of the old one.
@@ -63,7 +65,7 @@ def feed_stream(
     on_rejected = create_rejection_writer(rejected_path) if rejected_path else None
     reading = options.reading._replace(is_schema_proposed=schema == stored, on_rejected=on_rejected)
     source = create_source(path, schema, batcher.notices, reading._replace(is_stream=True), state.index)
-    submitter.describe_lag, cursor = source.describe_lag, submitter.resumed_cursor
+    submitter.get_lag, cursor = source.get_lag, submitter.resumed_cursor
     if isinstance(path, Path) and not isinstance(source, RecordSource):
         migration = Migration(source, batcher, submitter, state)
         cursor = cursor or migration.find_cursor(options.state_paths)
@@ -80,6 +82,27 @@ def feed_stream(
         stream.pace_batches(options.steps_per_second)
     stream.run(cursor)
     return stream
+
+
+def _restore_keys(batcher: Batcher, submitter: Submitter, state: FeedState, options: StreamOptions) -> Schema:
+    """Record the stated keys. Return them with those of the cursor, if the state file is older than that."""
+    stated, known = options.stated_schema, state.properties.stated_keys
+    packed, text = RowsCursor().stated_keys, submitter.resumed_cursor
+    if text is not None and not isinstance(batcher, SeriesBatcher):
+        packed = decode_cursor(text, RowsCursor, submitter.progress.producer).stated_keys
+    history = unpack_history(packed, [known, extend_history(known, stated)])
+    if history is None and not options.resume.should_forget_positions:
+        raise SourceChangedError(
+            f"{state.path} lacks the schema's keys with which earlier rows were read, and the cursor has "
+            "only their digest",
+            "Restore that file, or state the same keys. Otherwise move away each file that was fed to its "
+            "end, rename none of the others, and pass --forget-positions",
+        )
+    state.properties.stated_keys = updated = extend_history(history or known, stated)
+    if history is None or history == known:
+        return stated
+    state.index.add_earlier_schemas(updated[:-1])
+    return updated[-1]
 
 
 def create_stream(

@@ -50,6 +50,9 @@ class RowBatcher(Batcher):
     def check_columns(self, rows: Rows) -> tuple[str, ...]:
         """Return the order of the columns. One batch can span files, so all must agree with the first."""
         names, orders = tuple(rows.table.column_names), self.column_orders
+        if orders and not self.may_columns_differ:  # A further column counts once it has a value.
+            expected = set(orders[0])
+            names = tuple(name for name in names if name in expected or rows.has_values(name))
         if (order := next((item for item in orders if set(item) == set(names)), None)) is not None:
             return order
         if orders and not self.may_columns_differ:

@@ -54,9 +54,6 @@ class RowStream(Stream):
     def _load_table(self, text: str | None) -> PositionTable:
         progress, state = self._submitter.progress, self._state
         cursor = RowsCursor() if text is None else decode_cursor(text, RowsCursor, progress.producer)
-        if keys := [key for key in cursor.stated_keys if key not in state.properties.stated_keys]:
-            change = f"{state.path} lacks the schema's keys {keys}, with which earlier rows were read"
-            raise SourceChangedError(change, "Restore that file, or set those keys as they were")
         stored, recent = state.read_positions(progress.last_sequence), list(cursor.recent.items())
         if (table := PositionTable(stored + recent, cursor.recent)).digest == cursor.digest:
             return table

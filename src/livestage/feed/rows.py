@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 
@@ -34,6 +35,11 @@ class Rows:
 
     def __len__(self) -> int:
         return len(self.line_numbers)
+
+    def has_values(self, name: str) -> bool:
+        column = self.table[name]
+        is_text = pa.types.is_string(column.type)
+        return not pc.all(pc.equal(column, "") if is_text else column.is_null(nan_is_null=True)).as_py()
 
     def __getitem__(self, indices: slice) -> "Rows":
         return replace(

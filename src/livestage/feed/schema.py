@@ -139,6 +139,8 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
     has_multiline_cells: bool = False
     """Accepts a quoted cell whose lines have the form of rows."""
     on_invalid: Literal["stop", "skip"] = "stop"
+    large_integers: Literal["refuse", "round"] = "refuse"
+    """For an integer in a column of the role `number` that float64 cannot hold."""
     identity: Literal["content", "path"] = "content"
 
     id_columns: tuple[str, ...] | None = None

@@ -107,11 +107,6 @@ def resolve_names(schema: Schema, names: Collection[str], should_check: bool = T
     return structs.replace(schema, **values)
 
 
-def list_stated_keys(stated: Schema) -> set[str]:
-    """The names of columns are shortened, since a cursor has them."""
-    return _get_set_keys(stated).keys() - {"columns"} | {f"columns.{name:.32}" for name in stated.columns}
-
-
 def _get_set_keys(schema: Schema) -> dict[str, Any]:
     default = Schema()
     return {key: value for key, value in structs.asdict(schema).items() if value != getattr(default, key)}

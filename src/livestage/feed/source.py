@@ -7,7 +7,7 @@ to continue. So a source keeps no state that exactly-once submission depends on.
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from typing import NamedTuple, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 import numpy as np
 import pyarrow as pa
@@ -75,6 +75,16 @@ class Chunk:
 def create_empty_chunk(partition: str, start: Position) -> Chunk:
     rows = Rows(start.name, np.zeros(0, np.int64), pa.table({}))
     return Chunk(partition, start, rows, np.zeros(0, np.int64), np.zeros(0, np.uint64))
+
+
+class Lag(NamedTuple):
+    """How much a source has after the rows that were read."""
+
+    value: float
+    unit: Literal["bytes", "records", "seconds"]
+
+    def __str__(self) -> str:
+        return f"{self.value:,.0f} {self.unit}"
 
 
 class Source(Protocol):

@@ -24,6 +24,7 @@ from livestage.feed.files.identity import FileIndex, FileRecord
 from livestage.feed.rows import Rows
 from livestage.feed.schema import Schema
 from livestage.feed.source import Chunk, Position
+from livestage.feed.stated_keys import KeyHistory
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.storage.files import LocalFileSystem
 
@@ -54,7 +55,7 @@ class Properties(Struct):
     base_cursor: tuple[int, str] | None = None
     """The sequence number of the last batch of an earlier release, and the cursor that it lacks."""
     earlier_schemas: list[Schema] = []
-    stated_keys: set[str] = set()
+    stated_keys: KeyHistory = ()
     headers: set[tuple[str, ...]] = set()
 
 

@@ -14,6 +14,7 @@ from livestage.client.errors import BackpressureError, ConflictError, Unavailabl
 from livestage.feed.batcher import BatchBuilder
 from livestage.feed.cursors import Cursor, encode_cursor
 from livestage.feed.notices import Reporter
+from livestage.feed.source import Lag
 from livestage.protocol.api import ProducerResponse
 from livestage.protocol.batches import attach_cursor
 from livestage.protocol.errors import InvalidInputError
@@ -49,7 +50,7 @@ class Submitter:
         report: Reporter,
         period_s: float = 0.0,
         timeout_s: float | None = None,
-        on_progress: Callable[[FeedProgress, str | None], None] = lambda *_: None,
+        on_progress: Callable[[FeedProgress, Lag | None], None] = lambda *_: None,
     ) -> None:
         response = receiver.get_producer(producer)
         self.progress = FeedProgress(producer, response.last_sequence, response.last_sequence)
@@ -57,8 +58,10 @@ class Submitter:
         """`None` without an earlier batch, or if that is from a release without cursors."""
         self.refresh_model: Callable[[float], bool] = lambda _: False
         """Precedes each attempt at a new batch. Takes a timeout, and returns whether the job was updated."""
-        self.describe_lag: Callable[[], str | None] = lambda: None
+        self.get_lag: Callable[[], Lag | None] = lambda: None
         """Its result is the second argument of `on_progress`."""
+        self.last_batch_time = 0.0
+        """The Unix time at which the job accepted the last batch of this run."""
         self._report = report
         self._receiver = receiver
         self._period_s = period_s
@@ -93,8 +96,8 @@ class Submitter:
 
         sequence = progress.last_sequence + 1
         progress.last_step = self._repeat_attempt(submit_payloads, sequence)
-        progress.last_sequence = sequence
-        self._on_progress(progress, self.describe_lag())
+        progress.last_sequence, self.last_batch_time = sequence, time.time()
+        self._on_progress(progress, self.get_lag())
 
     def has_batch(self, batch: bytes, sequence: int) -> bool:
         """Whether the job confirms that its acknowledged batch `sequence` is `batch`. It stores nothing."""

@@ -12,10 +12,12 @@ import numpy as np
 import pyarrow as pa
 from msgspec import structs
 
+from livestage.feed.column_names import normalize_name
 from livestage.feed.csv_reader.numbers import MISSING_CELL
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.names import CALENDAR_NAME, COMMENT_NAME, TIME_NAME
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, LayoutSample
+from livestage.feed.records.encoding import parse_partition_keys
 from livestage.feed.schema import VALUE_ROLES, Role, SampleTooSmallError, Schema, SchemaError, format_setting
 from livestage.forecasting import hidden_ids
 from livestage.forecasting.dataset import SeriesDataset
@@ -95,9 +97,11 @@ def propose_series(schema: Schema, layouts: Sequence[LayoutSample], notices: Not
     ]
     _check_counter_names(schema, {*schema.columns, *(name for table in tables for name in table.names)})
     kinds: dict[str, set[_Kind]] = {}
+    file_names = {item.file.name for layout in layouts for item in layout.tables}
+    keys = {normalize_name(key) for name in file_names for key in parse_partition_keys(name)}
     for table in tables:
         for name, kind in _decide_ids(
-            table, {n: _find_kind(table, n, schema) for n in table.names}, schema
+            table, {n: _find_kind(table, n, schema, n in keys) for n in table.names}, schema
         ).items():
             kinds.setdefault(name, set()).add(kind)
             if min(kinds[name]) < _Kind.VALUE and _Kind.VALUE in kinds[name]:
@@ -137,7 +141,7 @@ def _check_counter_names(schema: Schema, names: set[str]) -> None:
         )
 
 
-def _find_kind(table: Table, name: str, schema: Schema) -> _Kind:
+def _find_kind(table: Table, name: str, schema: Schema, is_partition_key: bool) -> _Kind:
     roles = schema.columns
     if name in (schema.id_columns or ()):
         return _Kind.ID
@@ -148,7 +152,7 @@ def _find_kind(table: Table, name: str, schema: Schema) -> _Kind:
         is_tag &= name != "measurement"  # InfluxDB's tags identify the device too.
         return _Kind.UNUSED if roles[name] is not Role.ID else _Kind.TAG if is_tag else _Kind.ID
     kind = _find_named_kind(table, name)
-    if kind in (_Kind.VALUE, _Kind.EMPTY) and schema.value_columns is not None:
+    if kind in (_Kind.VALUE, _Kind.EMPTY) and (is_partition_key or schema.value_columns is not None):
         kind = _Kind.LABEL
     return kind if kind in (_Kind.VALUE, _Kind.EMPTY) or schema.id_columns is None else _Kind.UNUSED
 

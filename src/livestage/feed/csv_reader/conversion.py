@@ -191,6 +191,10 @@ class TableConverter:
         self._has_data |= np.isfinite(values) & (self._times is None)
         self._columns[name] = pa.array(values)
         self._add_cell_problem(is_invalid, name, cells, partial(self._explain_number, name, is_series))
+        if not is_series and self._schema.large_integers == "refuse":
+            settings = format_setting(f"columns.{name}", Role.TEXT), format_setting("large_integers", "round")
+            error = SchemaError("is an integer above 2^53, which float64 would round", *settings)
+            self._add_cell_problem(numbers.mark_rounded_integers(cells, values), name, cells, lambda _: error)
 
     def _explain_number(self, name: str, is_series: bool, cell: str) -> SchemaError:
         quantity, decimal = numbers.split_quantity(cell), self._layout.decimal

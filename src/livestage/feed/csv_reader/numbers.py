@@ -112,6 +112,13 @@ def parse_numbers(
     return Numbers(np.where(is_finite, values, np.nan), ~(is_finite | is_absent), units)
 
 
+def mark_rounded_integers(cells: pa.Array, values: NDArray[np.float64]) -> Mask:
+    mask = np.abs(values) >= 2.0**53
+    pairs = zip(cells.filter(mask).to_pylist(), values[mask].tolist(), strict=True)
+    mask[mask.copy()] = [bool(re.fullmatch(r"[-+]?\d+", c)) and Decimal(c) != Decimal(v) for c, v in pairs]
+    return mask
+
+
 def _parse_quantity(cell: str, decimal: str | None, delimiter: str | None) -> tuple[float, str]:
     """Return the value in the base unit, or NaN unless `cell` has exactly one reading."""
     if (quantity := split_quantity(cell)) is None:

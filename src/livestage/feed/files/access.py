@@ -18,9 +18,19 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any, NamedTuple
 
-from livestage.feed.files.names import COMPRESSION_SUFFIX, get_record_format, is_data_name
+from livestage.feed.files.names import (
+    COMPRESSION_SUFFIX,
+    get_record_format,
+    is_data_name,
+)
 from livestage.feed.notices import Notices
-from livestage.feed.records.encoding import RecordError, iterate_json_blocks, iterate_parquet_blocks
+from livestage.feed.records.encoding import (
+    Record,
+    RecordError,
+    iterate_json_blocks,
+    iterate_parquet_blocks,
+    parse_partition_keys,
+)
 from livestage.protocol.errors import InvalidInputError
 
 SETTLE_TIME_S = 1.0
@@ -91,9 +101,9 @@ def list_files(path: Path, notices: Notices) -> dict[str, ListedFile]:
 class _RecordText:
     """The CSV text of a file of records, with the methods of a decompressor."""
 
-    def __init__(self, file: IO[bytes], record_format: str) -> None:
-        self._file = file
-        self._iterate_blocks: Callable[[IO[bytes]], Iterator[bytes]]
+    def __init__(self, file: IO[bytes], record_format: str, keys: Record) -> None:
+        self._file, self._keys = file, keys
+        self._iterate_blocks: Callable[[IO[bytes], Record], Iterator[bytes]]
         self._iterate_blocks = iterate_json_blocks if record_format == "json" else iterate_parquet_blocks
         self._block = io.BytesIO()
         self._rewind_file()
@@ -113,7 +123,7 @@ class _RecordText:
 
     def _rewind_file(self) -> None:
         self._file.seek(0)
-        self._blocks: Iterator[bytes] = filter(None, self._iterate_blocks(self._file))
+        self._blocks: Iterator[bytes] = filter(None, self._iterate_blocks(self._file, self._keys))
         self._block = io.BytesIO()
         self._offset: int = 0
 
@@ -136,7 +146,8 @@ class OpenFile:
             if suffix := COMPRESSION_SUFFIX.search(file.name):
                 self._stream = _DECOMPRESSORS[suffix[1].lower()](self._raw)
             if record_format := get_record_format(file.name):
-                self._stream = _RecordText(self._stream or self._raw, record_format)
+                keys = parse_partition_keys(file.name)
+                self._stream = _RecordText(self._stream or self._raw, record_format, keys)
 
     def read_bytes(self, offset: int, size: int) -> bytes:
         """Return fewer bytes only at the end, or before an error, which the next call raises."""

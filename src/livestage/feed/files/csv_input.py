@@ -14,6 +14,7 @@ from livestage.feed.proposer.proposal import SeriesProposer, propose_schema
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, LayoutSample, SampleFile, SampleTable
 from livestage.feed.rows import RejectedRow
 from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError
+from livestage.feed.source import Lag
 
 
 class ReadOptions(NamedTuple):
@@ -41,8 +42,8 @@ class CsvInput:
         self.is_schema_proposed = options.is_schema_proposed
         self.is_fed_earlier: Callable[[ListedFile, Collection[str]], bool] = lambda *_: False
 
-    def describe_lag(self) -> str | None:
-        """Return how much the source has after the rows that were read, if that is known."""
+    def get_lag(self) -> Lag | None:
+        """Return `None` if it is unknown. Another thread may call it."""
         return None
 
     def extend_schema(self, files: Sequence[SampleFile], can_wait: bool) -> bool:

@@ -15,7 +15,7 @@ from livestage.feed.locations import Location
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.samples import SampleFile
 from livestage.feed.schema import Schema
-from livestage.feed.source import Chunk, Position, SourceChangedError
+from livestage.feed.source import Chunk, Lag, Position, SourceChangedError
 from livestage.protocol.errors import InvalidInputError
 
 POLL_INTERVAL_S = 0.25
@@ -61,9 +61,8 @@ class FileSource(CsvInput):
             self._explain_empty_sample(files)
         return list_samples(files, self.options.should_follow)
 
-    def describe_lag(self) -> str | None:
-        size = self._scan.unread_bytes if self._scan else 0
-        return f"up to {size:,} bytes" if size else None
+    def get_lag(self) -> Lag | None:
+        return Lag(self._scan.get_unread_bytes(), "bytes") if self._scan else None
 
     def prepare_schema(self) -> None:
         while not self.is_schema_proposed:

@@ -67,6 +67,10 @@ class FileIndex:
     """By partition, the digest of its head. It is 0 if all rows so far are equal, and `None` if unknown."""
     headers: set[tuple[str, ...]] = field(default_factory=set)
     earlier_schemas: list[Schema] = field(default_factory=list)
+    """Each is completed from the new files that it cannot read."""
+
+    def add_earlier_schemas(self, schemas: Iterable[Schema]) -> None:
+        self.earlier_schemas += [schema for schema in schemas if schema not in self.earlier_schemas]
 
 
 class Probe(NamedTuple):

@@ -39,6 +39,11 @@ def get_stem(name: str) -> str:
     return _DATA_SUFFIX.sub("", name) if is_data_name(name) else re.sub(r"\.\w+$", "", name)
 
 
+def list_partition_directories(name: str) -> list[str]:
+    """Return the `KEY=VALUE` directories of a file of records, as Hive, Spark and DuckDB write them."""
+    return re.findall(r"(?<![^/])([^/=]+=[^/]*)/", name) if get_record_format(name) else []
+
+
 def remove_compression_suffix(name: str) -> str:
     return COMPRESSION_SUFFIX.sub("", name)
 
@@ -85,11 +90,17 @@ class Rotations:
         return posixpath.join(min(candidates, key=lambda other: _get_distance(directory, other)), base)
 
     def get_stem(self, name: str) -> str:
-        """Return the id of the file's series. A part in a subdirectory has that of its current file."""
+        """A part in a subdirectory has that of its current file."""
         own_name, current_name = remove_rotation_suffix(name), self.get_current_name(name)
         directory, base = posixpath.split(current_name)
         is_below = own_name.startswith(posixpath.join(directory, "")) and posixpath.basename(own_name) == base
         return get_stem(current_name if is_below else name)
+
+    def get_series_stem(self, name: str) -> str:
+        """The parts of a partitioned data set share its name. Their keys are columns."""
+        if directories := list_partition_directories(name):
+            return name[: name.index(f"{directories[0]}/")].rstrip("/") or "dataset"
+        return self.get_stem(name)
 
     def is_same_writer(self, name: str, other_name: str) -> bool:
         """Whether only a rotation explains both names. `eth0.1.csv` can also be a VLAN of `eth0.csv`."""

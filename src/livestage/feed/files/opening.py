@@ -70,4 +70,4 @@ def _create_reader(url: SourceUrl, notices: Notices, options: ReadOptions) -> Re
         return KafkaReader(url, handle_gap)
     from livestage.feed.records.prometheus import PrometheusReader
 
-    return PrometheusReader(url, handle_gap)
+    return PrometheusReader(url, handle_gap, can_repeat=options.propose_series is not None)

@@ -11,14 +11,17 @@ from functools import cache, partial
 
 from msgspec import structs
 
+from livestage.feed.column_names import normalize_titles
 from livestage.feed.files import access, identity
 from livestage.feed.files.access import FileChangedError, ListedFile, ReadError, Signature, read_start
 from livestage.feed.files.csv_input import CsvInput
 from livestage.feed.files.identity import Decision, Declarations, FileIndex, FileRecord, Probe, get_key
 from livestage.feed.files.names import Rotations, get_record_format, is_encoded, remove_compression_suffix
 from livestage.feed.files.scanner import FileScanner, list_row_values, list_text_digests, skip_rows
+from livestage.feed.notices import Notices
+from livestage.feed.proposer.proposal import propose_schema
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, SampleFile
-from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError, UnknownHeaderError
+from livestage.feed.schema import Role, SampleTooSmallError, Schema, SchemaError, UnknownHeaderError
 from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
 from livestage.protocol.errors import InvalidInputError
 
@@ -58,7 +61,7 @@ def list_samples(files: Mapping[str, ListedFile], should_follow: bool) -> list[S
     rotations, is_complete = Rotations(files), not should_follow
     names = (name for group in rotations.sort_names(files).values() for name in group)
     samples = (
-        SampleFile(n, partial(read_start, files[n]), is_complete, rotations.get_stem(n)) for n in names
+        SampleFile(n, partial(read_start, files[n]), is_complete, rotations.get_series_stem(n)) for n in names
     )
     return [sample._replace(has_records=bool(get_record_format(sample.name))) for sample in samples]
 
@@ -106,8 +109,20 @@ class Scan:
                 header = self._headers.get(name) or header
         index.headers.update(filter(None, self._headers.values()))
         self._identifier.add_holders(self._probes)
-        self.unread_bytes = sum(files[name].signature.size for name in self._probes)
-        """Of the new or changed files that the scan has not finished."""
+        self._unread_sizes = {name: files[name].signature.size for name in self._probes}
+        for name in history.scanners.keys() & files.keys():
+            if (item := history.scanners[name]).signature != files[name].signature:
+                read_size = 0 if is_encoded(name) else item.scanner.byte_count
+                self._unread_sizes[name] = files[name].signature.size - read_size
+        self._unread_bytes = sum(self._unread_sizes.values())
+
+    def get_unread_bytes(self) -> int:
+        """A compressed file, or one of records, counts whole until its end."""
+        return self._unread_bytes
+
+    def _set_unread_size(self, name: str, size: int) -> None:
+        self._unread_bytes += size - self._unread_sizes.get(name, 0)
+        self._unread_sizes[name] = size
 
     def check_partitions(self, submitted: Mapping[str, Position]) -> dict[str, bool]:
         """See `Source.check_partitions`."""
@@ -119,12 +134,16 @@ class Scan:
         return statuses
 
     def read_files(self) -> Iterator[Chunk]:
-        for names in sorted(self._groups.values(), key=self._time_table_names.isdisjoint):
+        """Time tables and known columns come first, since the batches of the other rows need them."""
+        known = {name for name, role in self._source.schema.columns.items() if role is Role.KNOWN}
+        headers = self._headers.items() if known else ()
+        known_names = {name for name, header in headers if known.intersection(normalize_titles(header or ()))}
+        groups = sorted(self._groups.values(), key=known_names.isdisjoint)
+        for names in sorted(groups, key=self._time_table_names.isdisjoint):
             for name in (name for name in names if name not in self._unchanged_names):
                 try:
-                    size = self.files[name].signature.size * (name in self._probes)
                     yield from self._read_file(name)
-                    self.unread_bytes -= size
+                    self._set_unread_size(name, 0)
                 except (ReadError, SourceChangedError) as error:
                     self.errors[name] = error
                 except UnknownHeaderError as error:
@@ -248,6 +267,8 @@ class Scan:
             if not item.partition.startswith(get_key(scanner.first_digest or 0)):
                 raise error
             self._identifier.add_holder(name, item.partition, scanner.head)
+            if not is_encoded(name):
+                self._set_unread_size(name, file.signature.size - scanner.byte_count)
             yield replace(chunk, partition=item.partition)
         self._identifier.add_holder(name, item.partition)
         is_stable = item.is_verified and file.signature.change_time_ns < self._stable_time_ns
@@ -304,15 +325,30 @@ class Scan:
 
     def _has_changed_values(self, name: str, probe: Probe) -> bool:
         """Whether the file's bytes, or its rows by an earlier schema, show that a key hides its partition."""
-        for schema in self._history.index.earlier_schemas:
-            scanner = self._create_scanner(name, True, structs.replace(schema, on_invalid="skip"))
-            with contextlib.suppress(SchemaError):
-                any(scanner.head.offset for _ in scanner.iterate_chunks(self.files[name]))
+        for index in range(len(self._history.index.earlier_schemas)):
+            scanner = self._scan_head(name, index)
             key, head = get_key(scanner.first_digest or 0), scanner.head
             heads = (self._history.index.heads.get(item) for item in self._positions if item.startswith(key))
             if (key, head) != (probe.key, probe.head) and not {None, 0, head.digest}.isdisjoint(heads):
                 return True
         return probe.has_changed_values
+
+    def _scan_head(self, name: str, schema_index: int) -> FileScanner:
+        """Use an earlier schema, and extend it if it lacks the file's header."""
+        schemas, file = self._history.index.earlier_schemas, self.files[name]
+        for is_extended in (False, True):
+            schema = structs.replace(schemas[schema_index], on_invalid="skip")
+            scanner = self._create_scanner(name, True, schema)
+            with contextlib.suppress(SchemaError):
+                any(scanner.head.offset for _ in scanner.iterate_chunks(file))
+                if scanner.first_digest is None:
+                    scanner.scan_last_line()
+            if scanner.first_digest is not None or is_extended:
+                break
+            with contextlib.suppress(SchemaError):
+                samples = list_samples({name: file}, should_follow=False)
+                schemas[schema_index] = propose_schema(samples, schema, Notices(lambda _: None))
+        return scanner
 
     def _iterate_row_pairs(self, name: str) -> Iterator[tuple[bytes, ...]]:
         chunks = self._create_scanner(name, is_quiet=True).iterate_chunks(self.files[name])
@@ -366,7 +402,7 @@ class Scan:
 
     def _create_scanner(self, name: str, is_quiet: bool, schema: Schema | None = None) -> FileScanner:
         reader = self._source.create_reader(name, is_quiet, self._default_headers[name], schema)
-        return FileScanner(reader, self._rotations.get_stem(name))
+        return FileScanner(reader, self._rotations.get_series_stem(name))
 
     def delete_records(self, list_names: Callable[[], Collection[str]]) -> None:
         """Once a name was seen without a file, a new file may have it. An empty file does not free it."""

@@ -30,23 +30,28 @@ TAIL_BYTES = 4096
 
 
 def list_row_values(rows: Rows) -> list[bytes]:
-    """Return each row's values as bytes, by column name. Plain numbers in text count as numbers."""
-    numbers = [] if rows.times is None else [rows.times]
-    texts = []
+    """Return the name and the value of each row's filled cells. Plain numbers in text count as numbers.
+
+    So a further column changes no row in which it is empty, as when a later JSON line has a new field.
+    """
+    numbers, texts = {"": np.full(len(rows), np.nan) if rows.times is None else rows.times}, []
     for name in sorted(rows.table.column_names):
-        column, text = rows.table[name].combine_chunks(), b""
+        column = rows.table[name].combine_chunks()
         if pa.types.is_string(column.type):
             is_number = pc.match_substring_regex(column, r"^-?[0-9]{1,15}(\.[0-9]+)?$")
-            text = pc.if_else(is_number, "", column).cast(pa.binary())
+            text = pc.binary_join_element_wise(b"", name.encode(), column.cast(pa.binary()), b"\xff")
+            texts.append(pc.if_else(pc.or_(is_number, pc.equal(column, "")), b"", text))
             column = pc.if_else(is_number, column, None)
         column = column.cast(pa.int64()) if pa.types.is_timestamp(column.type) else column
-        numbers.append(column.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
-        texts.append(text)
-    matrix = np.column_stack([*numbers, np.zeros(len(rows))]).astype("<f8")
-    matrix[np.isnan(matrix)] = np.nan  # NaN has many encodings.
-    packed = pa.Array.from_buffers(pa.binary(matrix[0].nbytes), len(rows), [None, pa.py_buffer(matrix)])
-    joined = pc.binary_join_element_wise(packed.cast(pa.binary()), *texts, b"\xff")
-    values: list[bytes] = joined.to_pylist()
+        numbers[name] = column.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
+    cells = np.empty((len(rows), len(numbers)), [("name", "<u8"), ("value", "<f8")])
+    cells["name"] = np.array([xxhash.xxh3_64_intdigest(name.encode()) for name in numbers], np.uint64)
+    cells["value"] = matrix = np.column_stack(list(numbers.values()))
+    is_filled = ~np.isnan(matrix)
+    offsets = np.append(0, cells.itemsize * is_filled.sum(axis=1).cumsum()).astype(np.int32)
+    buffers = [None, pa.py_buffer(offsets), pa.py_buffer(cells.view("V16")[is_filled].tobytes())]
+    packed = pa.Array.from_buffers(pa.binary(), len(rows), buffers)
+    values: list[bytes] = pc.binary_join_element_wise(packed, *texts, b"").to_pylist()
     return values
 
 
@@ -97,7 +102,7 @@ class FileScanner(RowScanner):
         self.has_ended = False
         """The reader has taken the end of the file for the end of a line, and cannot continue."""
         self._is_last_line_invalid = False
-        self._offset = 0
+        self.byte_count = 0
         self._tail = b""
         self._hasher = xxhash.xxh3_64()
 
@@ -106,17 +111,17 @@ class FileScanner(RowScanner):
         is_plain = not is_encoded(file.name)
         with open_file(file) as opened:
             repeated = self._tail
-            while not is_plain or self._offset < file.signature.size:
-                size = min(MAX_BLOCK_BYTES, FIRST_BLOCK_BYTES + 4 * self._offset)
-                size = min(size, file.signature.size - self._offset) if is_plain else size
-                data = opened.read_bytes(self._offset - len(repeated), len(repeated) + size)
+            while not is_plain or self.byte_count < file.signature.size:
+                size = min(MAX_BLOCK_BYTES, FIRST_BLOCK_BYTES + 4 * self.byte_count)
+                size = min(size, file.signature.size - self.byte_count) if is_plain else size
+                data = opened.read_bytes(self.byte_count - len(repeated), len(repeated) + size)
                 if not data.startswith(repeated) or (is_plain and len(data) < len(repeated) + size):
                     raise FileChangedError(f"{file.path} was rewritten while it was read")
                 if not (data := data[len(repeated) :]):
                     return
                 if should_sync:
                     opened.sync_file()
-                self._offset += len(data)
+                self.byte_count += len(data)
                 self._tail = (self._tail + data)[-TAIL_BYTES:]
                 self._hasher.update(data)
                 # Seeking backward would decompress a file from its start.
@@ -128,10 +133,10 @@ class FileScanner(RowScanner):
 
         Until the end, only `first_digest` and `head` are valid. Discard the scanner after an early exit.
         """
-        start_offset, chunks = self._offset, self.iterate_chunks(file, should_sync)
+        start_offset, chunks = self.byte_count, self.iterate_chunks(file, should_sync)
         for chunk in chunks:
             yield chunk
-            if self.head.offset and self._offset - start_offset >= MIN_PREFETCH_BYTES:
+            if self.head.offset and self.byte_count - start_offset >= MIN_PREFETCH_BYTES:
                 with ThreadPoolExecutor(1, "prefetch") as pool:
                     future = pool.submit(next, chunks, None)
                     while (item := future.result()) is not None:
@@ -151,9 +156,9 @@ class FileScanner(RowScanner):
         """Whether `file` starts with the bytes that were read, or only has their last ones in their place."""
         with open_file(file) as opened:
             if not should_read_all:
-                return opened.read_bytes(self._offset - len(self._tail), len(self._tail)) == self._tail
+                return opened.read_bytes(self.byte_count - len(self._tail), len(self._tail)) == self._tail
             hasher = xxhash.xxh3_64()
-            for block in opened.iterate_blocks(self._offset):
+            for block in opened.iterate_blocks(self.byte_count):
                 hasher.update(block)
             return hasher.digest() == self._hasher.digest()
 

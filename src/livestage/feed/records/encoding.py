@@ -4,12 +4,14 @@ import codecs
 import csv
 import io
 import itertools
+import urllib.parse
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import IO, Any
 
 import msgspec
 
 from livestage.feed.csv_reader.records import MAX_RECORD_CHARACTERS
+from livestage.feed.files.names import list_partition_directories
 
 BLOCK_ROW_COUNT = 4096
 HEADER_BYTES = 1 << 20
@@ -67,10 +69,29 @@ def encode_records(header: Sequence[str], records: Iterable[Record]) -> bytes:
     return encode_rows(itertools.chain([header], (map(record.get, header) for record in records)))
 
 
-def iterate_json_blocks(file: IO[bytes]) -> Iterator[bytes]:
+def parse_partition_keys(file_name: str) -> Record:
+    """The values stay text, so that `cell=007` keeps its zeros."""
+    if not (directories := list_partition_directories(file_name)):
+        return {}
+    import pyarrow as pa
+    import pyarrow.dataset
+
+    names = dict.fromkeys(urllib.parse.unquote(item.partition("=")[0]) for item in directories)
+    partitioning = pyarrow.dataset.HivePartitioning(pa.schema(dict.fromkeys(names, pa.string())))
+    try:
+        return names | dict(
+            pyarrow.dataset.get_partition_keys(partitioning.parse("/".join([*directories, ""])))
+        )
+    except pa.ArrowException as error:
+        raise RecordError(f"the names of its directories: {error}") from error
+
+
+def iterate_json_blocks(file: IO[bytes], keys: Record) -> Iterator[bytes]:
     """Yield a header, and a row for each line. The rows before an invalid line precede its error."""
     header: tuple[str, ...] = ()
     for records in _iterate_json_records(file):
+        if keys:
+            records = [record and {**keys, **record} for record in records]
         if not header:
             header = list_field_names(records)
             yield encode_rows([header] if header else [])
@@ -102,7 +123,8 @@ def _iterate_json_records(file: IO[bytes]) -> Iterator[list[Record]]:
     yield records
 
 
-def iterate_parquet_blocks(file: IO[bytes]) -> Iterator[bytes]:
+def iterate_parquet_blocks(file: IO[bytes], keys: Record) -> Iterator[bytes]:
+    """`keys` are further columns, unless the file has them."""
     import pyarrow as pa
     import pyarrow.csv
     import pyarrow.parquet
@@ -133,6 +155,8 @@ def iterate_parquet_blocks(file: IO[bytes]) -> Iterator[bytes]:
             while any(pa.types.is_struct(field.type) for field in table.schema):
                 table = table.flatten()
             table = pa.table(list(map(convert_column, table.columns)), table.column_names)
+            for name in (name for name in keys if name not in table.column_names):
+                table = table.append_column(name, pa.repeat(pa.scalar(keys[name], pa.string()), len(table)))
             try:
                 text = encode_table(table, "none")  # Text without quotes is read several times as fast.
             except pa.ArrowInvalid:

@@ -13,7 +13,7 @@ import xxhash
 from livestage.feed.locations import SourceUrl
 from livestage.feed.records.encoding import RecordError, decode_record
 from livestage.feed.records.record_source import Entry, RecordBlock, SourceUnavailableError
-from livestage.feed.source import Position, SourceChangedError
+from livestage.feed.source import Lag, Position, SourceChangedError
 from livestage.protocol.errors import InvalidInputError
 
 try:
@@ -75,8 +75,8 @@ class KafkaReader:
         except kafka.KafkaException as error:
             raise InvalidInputError(f"{CONFIG_VARIABLE}: {self._describe_error(error.args[0])}") from None
 
-    def describe_lag(self) -> str | None:
-        return f"{sum(self._lags.values()):,} records"
+    def get_lag(self) -> Lag | None:
+        return Lag(sum(list(self._lags.values())), "records") if self._lags else None
 
     def read_blocks(self, positions: Mapping[str, Position]) -> Generator[RecordBlock, None, None]:
         with self._convert_errors():

@@ -19,7 +19,7 @@ from livestage.feed.proposer.samples import SampleFile
 from livestage.feed.records.encoding import Record, RecordError, encode_records, list_field_names
 from livestage.feed.rows import RejectedRow
 from livestage.feed.schema import Role, SampleTooSmallError, Schema, SchemaError, format_setting
-from livestage.feed.source import Chunk, Position
+from livestage.feed.source import Chunk, Lag, Position
 from livestage.protocol.errors import InvalidInputError
 
 POLL_INTERVAL_S = 1.0
@@ -58,8 +58,8 @@ class RecordReader(Protocol):
         records after a position were deleted.
         """
 
-    def describe_lag(self) -> str | None:
-        """Return how much follows the last block, such as `20 records`."""
+    def get_lag(self) -> Lag | None:
+        """Return how much follows the last block. Another thread may call it."""
 
 
 class RecordSource(CsvInput):
@@ -72,8 +72,8 @@ class RecordSource(CsvInput):
         self._reader, self._stem = reader, stem
         self._outage_count = 0
 
-    def describe_lag(self) -> str | None:
-        return self._reader.describe_lag()
+    def get_lag(self) -> Lag | None:
+        return self._reader.get_lag()
 
     def prepare_schema(self) -> None:
         while not self.is_schema_proposed:
