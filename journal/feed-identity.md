@@ -111,6 +111,7 @@ Two repeats remained after a lost state file. Both changed a fed file's values, 
 
 The first guess was that the first repeat needed a lost state file. It did not: an earlier schema has no layout for a file with another delimiter, and the error was
 taken for "not fed". The earlier schema is now extended from that file. The cost of the names: a file whose header is edited is in doubt, where it used to continue if the names kept their order.
+Encoding a block for its digests takes longer, in ms of CPU time in three alternating runs: 13.9 to 16.0 before and 19.0 to 24.9 after for 50,000 rows of 3 columns, and 3.2 to 6.2 and 8.1 to 10.0 for 6,000 rows of 21.
 
 A batch with more files than a cursor holds still stops a feed that has lost its state file. Its other positions could go into the batch's header, but 64 KiB
 only moves the limit. Searching for the files whose ends give the cursor's digest fails once one of them is deleted. Neither was built.

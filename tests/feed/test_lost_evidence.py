@@ -208,3 +208,14 @@ def test_moved_file_in_another_notation_is_refused_after_a_key_has_changed(
     for _ in range(2):
         with pytest.raises(SourceChangedError, match=r"b\.csv starts with rows that were fed"):
             trial.run_feed(missing=("0",))
+
+
+def test_key_of_the_cursor_may_name_a_column_that_no_file_has_any_more(trial):
+    (path := trial.spool / "a.csv").write_text("time,value,note\n0,1000,x\n1,1001,y\n")
+    trial.run_feed(columns={"note": Role.IGNORE})
+    replace_file(path, HEADER + format_rows(2, 4), "b.csv")
+    trial.state_path.unlink()
+    trial.run_feed()
+    (trial.spool / "c.csv").write_text("value;time\n1004;4\n1005;5\n")
+    trial.run_feed()
+    assert trial.list_indices() == list(range(6))

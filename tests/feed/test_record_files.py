@@ -172,7 +172,7 @@ def test_header_is_not_guessed(tmp_path, suffix, columns, names):
 
 
 @pytest.mark.parametrize("suffix", [".parquet", ".jsonl"])
-@pytest.mark.parametrize("text", ["Text", "text", ",", '"', "3 records", "(2 rows)"])
+@pytest.mark.parametrize("text", ["Text", "text", ",", '"', "3 records", "(2 rows)", "# a", "Total"])
 def test_record_that_resembles_a_header_or_a_row_count_is_a_row(tmp_path, suffix, text):
     write_frame(pd.DataFrame({"text": ["a", text, None, "", "b", text]}), path := tmp_path / f"a{suffix}")
     assert read_table(path) == {"text": ["a", text, "b", text]}
@@ -207,7 +207,7 @@ def test_json_lines_file_continues_after_a_line_with_a_new_null_field(trial):
 @pytest.mark.parametrize("sites", [["x/é y", "z"], ["007", "7"], ["x"]])
 def test_parts_of_a_parquet_partition_are_one_series(tmp_path, keys, sites):
     times = pd.date_range("2024-01-30", periods=96, freq="h").repeat(len(sites))
-    frame = pd.DataFrame({"time": times, "site": sites * 96, "load": np.arange(len(times)) % 7 + 0.5})
+    frame = pd.DataFrame({"measured_at": times, "site": sites * 96, "load": np.arange(len(times)) % 7 + 0.5})
     frame = frame.drop(columns="site") if len(sites) == 1 and "site" not in keys else frame
     write_frame(frame, path := tmp_path / "dataset.csv")
     frame = frame.assign(**{key: getattr(times, key) for key in keys if key != "site"})
@@ -235,3 +235,22 @@ def test_integer_above_2_to_the_53_is_exact_or_refused(tmp_path, suffix):
         feed_source(path, FakeCluster())
     assert read_table(path, large_integers="round") == {"value": list(map(float, values))}
     assert read_table(path, columns={"value": Role.TEXT}) == {"value": list(map(str, values))}
+
+
+@pytest.mark.parametrize("text", ["# a", "Total", "Average"])
+def test_record_with_only_a_label_is_no_comment_or_summary(tmp_path, text):
+    write_frame(pd.DataFrame({"name": ["a", text], "time": [1, None]}), path := tmp_path / "a.jsonl")
+    assert read_table(path)["name"] == ["a", text]
+
+
+@pytest.mark.parametrize("text", ["1,234", "1,5"])
+def test_string_with_a_comma_changes_the_reading_of_no_number(tmp_path, text):
+    write_frame(pd.DataFrame({"a": [text] * 2, "b": [1.234, 2]}), path := tmp_path / "a.parquet")
+    with pytest.raises(InvalidInputError, match=r'has a comma.*columns\.a = "text"'):
+        read_table(path)
+    assert read_table(path, columns={"a": Role.TEXT}) == {"a": [text] * 2, "b": [1.234, 2]}
+
+
+def test_bytes_that_are_not_utf_8_are_escaped(tmp_path):
+    write_frame(pd.DataFrame({"a": [b"\xff", "é".encode(), b""], "b": 1}), path := tmp_path / "a.parquet")
+    assert read_table(path)["a"] == ["\\xff", "é", ""]

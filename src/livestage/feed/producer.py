@@ -52,7 +52,7 @@ def feed_stream(
 ) -> Stream:
     """Return when the source has ended."""
     stored, records = state.properties.schema, state.index.records
-    stated = _restore_keys(batcher, submitter, state, options)
+    stated, earlier_columns = _restore_keys(batcher, submitter, state, options)
     schema = stated if stored is None else merge_schemas(stored, stated)
     if stored and schema != stored:
         state.index.add_earlier_schemas([stored])
@@ -63,7 +63,9 @@ def feed_stream(
     state.properties.source_path = source_path
     rejected_path = state.path.with_suffix(REJECTED_ROWS_SUFFIX) if state.path else None
     on_rejected = create_rejection_writer(rejected_path) if rejected_path else None
-    reading = options.reading._replace(is_schema_proposed=schema == stored, on_rejected=on_rejected)
+    reading = options.reading._replace(
+        is_schema_proposed=schema == stored, on_rejected=on_rejected, earlier_columns=earlier_columns
+    )
     source = create_source(path, schema, batcher.notices, reading._replace(is_stream=True), state.index)
     submitter.get_lag, cursor = source.get_lag, submitter.resumed_cursor
     if isinstance(path, Path) and not isinstance(source, RecordSource):
@@ -84,8 +86,13 @@ def feed_stream(
     return stream
 
 
-def _restore_keys(batcher: Batcher, submitter: Submitter, state: FeedState, options: StreamOptions) -> Schema:
-    """Record the stated keys. Return them with those of the cursor, if the state file is older than that."""
+def _restore_keys(
+    batcher: Batcher, submitter: Submitter, state: FeedState, options: StreamOptions
+) -> tuple[Schema, set[str]]:
+    """Record the stated keys. Return them with those of the cursor, if the state file is older than that.
+
+    Also return the columns that earlier keys name.
+    """
     stated, known = options.stated_schema, state.properties.stated_keys
     packed, text = RowsCursor().stated_keys, submitter.resumed_cursor
     if text is not None and not isinstance(batcher, SeriesBatcher):
@@ -99,10 +106,11 @@ def _restore_keys(batcher: Batcher, submitter: Submitter, state: FeedState, opti
             "end, rename none of the others, and pass --forget-positions",
         )
     state.properties.stated_keys = updated = extend_history(history or known, stated)
+    columns = {name for keys in history or known for name in keys.columns}
     if history is None or history == known:
-        return stated
+        return stated, columns
     state.index.add_earlier_schemas(updated[:-1])
-    return updated[-1]
+    return updated[-1], columns
 
 
 def create_stream(

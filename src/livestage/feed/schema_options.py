@@ -64,7 +64,7 @@ def merge_schemas(stored: Schema, stated: Schema) -> Schema:
     The result equals `stored` if nothing has changed. Otherwise `propose_schema` completes it.
     """
     if stored.layouts:
-        stated = resolve_names(stated, {name for item in stored.layouts for name in item.names}, False)
+        stated = resolve_names(stated, {name for item in stored.layouts for name in item.names}, None)
     changed = {key for key, value in _get_set_keys(stated).items() if value != getattr(stored, key)}
     columns, metrics = stored.columns, stored.metrics
     if not changed.isdisjoint(_ROLE_KEYS):
@@ -80,15 +80,22 @@ def merge_schemas(stored: Schema, stated: Schema) -> Schema:
     return structs.replace(override_keys(stored, stated), skip_lines=skip_lines)
 
 
-def resolve_names(schema: Schema, names: Collection[str], should_check: bool = True) -> Schema:
-    """Return `schema` with each stated column as it is spelled in `names`."""
+def resolve_names(schema: Schema, names: Collection[str], optional: Collection[str] | None) -> Schema:
+    """Return `schema` with each stated column as it is spelled in `names`.
+
+    Only the `optional` ones may be absent, or any if that is `None`.
+    """
 
     def resolve_name(key: str, name: str) -> str:
         spellings = normalize_percent_name(name), normalize_name(normalize_name(name).replace("percent", ""))
         if found := next((item for item in spellings if item in names), None):
             return found
         # A counter may be a metric in a column of ids.
-        if should_check and key != "counter_columns":
+        if (
+            optional is not None
+            and spellings[0] not in map(normalize_percent_name, optional)
+            and key != "counter_columns"
+        ):
             option = f" (--{key.removesuffix('s').replace('_', '-')})" * (key in (*_ROLE_KEYS, "time_column"))
             raise SchemaError(f"{key}{option} has {name!r}, but the columns are {sorted(names)}")
         return spellings[0]

@@ -97,7 +97,7 @@ def _convert_sample(sample: LayoutSample, schema: Schema) -> Iterator[SampleRows
     text_schema = structs.replace(schema, columns=schema.columns | dict.fromkeys(names, Role.ID))
     for item in sample.tables:
         check_notation(LayoutSample(layout, schema.missing, [item]), text_schema)
-        converter = TableConverter(item.file.name, text_schema, layout, item.table.titles, item.table.records)
+        converter = TableConverter(item.file.name, text_schema, *item.table._replace(layout=layout))
         rows = converter.create_rows()
         if 2 * len(rows) < len(item.table.records) and schema.on_invalid == "stop":
             converter.check_rows()

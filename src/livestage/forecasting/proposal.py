@@ -12,12 +12,10 @@ import numpy as np
 import pyarrow as pa
 from msgspec import structs
 
-from livestage.feed.column_names import normalize_name
 from livestage.feed.csv_reader.numbers import MISSING_CELL
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.names import CALENDAR_NAME, COMMENT_NAME, TIME_NAME
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, LayoutSample
-from livestage.feed.records.encoding import parse_partition_keys
 from livestage.feed.schema import VALUE_ROLES, Role, SampleTooSmallError, Schema, SchemaError, format_setting
 from livestage.forecasting import hidden_ids
 from livestage.forecasting.dataset import SeriesDataset
@@ -97,8 +95,7 @@ def propose_series(schema: Schema, layouts: Sequence[LayoutSample], notices: Not
     ]
     _check_counter_names(schema, {*schema.columns, *(name for table in tables for name in table.names)})
     kinds: dict[str, set[_Kind]] = {}
-    file_names = {item.file.name for layout in layouts for item in layout.tables}
-    keys = {normalize_name(key) for name in file_names for key in parse_partition_keys(name)}
+    keys = {key for layout in layouts for key in layout.partition_keys}
     for table in tables:
         for name, kind in _decide_ids(
             table, {n: _find_kind(table, n, schema, n in keys) for n in table.names}, schema

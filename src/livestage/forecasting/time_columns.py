@@ -57,7 +57,7 @@ def propose_times(sample: LayoutSample, schema: Schema) -> Layout:
         (date_name,) = set(layout.names) - {index_name}
         layout = structs.replace(layout, time_index=index_name, time_column=date_name, time_formats=None)
     others = [name for name in layout.names if name not in stated]
-    name = layout.time_column or _select_time_column(sample, others)
+    name = layout.time_column or _select_time_column(sample, _omit_partition_keys(sample, others))
     if absent := [item for item in (name, *layout.list_time_parts()) if item not in layout.names]:
         source_name = sample.tables[0].file.name
         raise SchemaError(f"{source_name} lacks the time's columns {absent}, and has {list(layout.names)}")
@@ -130,6 +130,15 @@ def _find_time_index(sample: LayoutSample, schema: Schema) -> str | None:
         (np.diff(times.parse_times(cells, notation)) > 0).all() for cells in sample.list_columns(name)
     )
     return name if is_rising and _has_numbers(sample, name) else None
+
+
+def _omit_partition_keys(sample: LayoutSample, names: list[str]) -> list[str]:
+    """A key such as `date=2024-01-31` is the time only of files without dates or Unix times."""
+    if len(own_names := [name for name in names if name not in sample.partition_keys]) == len(names):
+        return names
+    time_names = filter(patterns.TIME_NAME.fullmatch, own_names)
+    has_unix_times = any(_has_only(sample, name, UNIX_TIME.fullmatch) for name in time_names)
+    return own_names if has_unix_times or any(map(sample.has_dates, own_names)) else names
 
 
 def _select_time_column(sample: LayoutSample, names: Sequence[str]) -> str:

@@ -24,10 +24,17 @@ class TableConverter:
     """Converts `records`, which have no fillers and no header."""
 
     def __init__(
-        self, source_name: str, schema: Schema, layout: Layout, titles: Sequence[str], records: Records
+        self,
+        source_name: str,
+        schema: Schema,
+        layout: Layout,
+        titles: Sequence[str],
+        records: Records,
+        has_records: bool = False,
     ) -> None:
         """`layout` is resolved. `titles` are the header's cells, which may state a zone or a unit."""
         self._source_name, self._schema, self._records = source_name, schema, records
+        self._has_records = has_records
         self._layout = schema.resolve_file_layout(layout, source_name)
         self._titles = dict(zip(layout.names, titles, strict=True))
         self._problems: list[tuple[Mask, Callable[[int], SchemaError]]] = []
@@ -43,9 +50,10 @@ class TableConverter:
         self._times = self._convert_row_times() if layout.time_column else None
         for name, role in self._roles.items():
             self._convert_column(name, role)
-        self._check_quotes()
-        self._omit_comments()
-        self._omit_summaries()
+        if not has_records:
+            self._check_quotes()
+            self._omit_comments()
+            self._omit_summaries()
 
     def mark_data_rows(self) -> Mask:
         """Mark the valid records that have a number or a time, so that they are no titles."""
@@ -175,6 +183,12 @@ class TableConverter:
     def _convert_numbers(self, name: str, cells: pa.Array, is_series: bool) -> None:
         layout, missing = self._layout, self._schema.missing
         values, is_invalid, units = numbers.parse_numbers(cells, layout.decimal, layout.delimiter, missing)
+        if self._has_records:
+            role = format_setting(f"columns.{name}", Role.IGNORE if is_series else Role.TEXT)
+            comma_error = SchemaError("has a comma, expected a number as JSON writes it", role)
+            has_comma = match_cells(cells, r"\d,\d")
+            has_comma = has_comma & ~numbers.mark_missing(cells, missing) if missing else has_comma
+            self._add_cell_problem(has_comma, name, cells, lambda _: comma_error)
         if not is_series and units is not None:
             is_invalid = is_invalid | ((units != "") & (values != 0))
         elif is_series:

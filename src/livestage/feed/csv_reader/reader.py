@@ -28,6 +28,8 @@ class Table(NamedTuple):
     layout: Layout
     titles: tuple[str, ...]
     records: Records
+    has_records: bool = False
+    """The text is from `records.encoding`, so it has no comments, summaries or decimal commas."""
 
 
 def check_record_schema(source_name: str, schema: Schema) -> None:
@@ -177,7 +179,7 @@ class CsvReader:
         layout = self._find_layout(titles)
         assert layout is not None
         if self._has_records:  # `records.encoding` writes one header, so a record that equals it is a row.
-            yield Table(layout, titles, records)
+            yield Table(layout, titles, records, has_records=True)
             return
         may_be_header = ~match_cells(records.texts, rf'(^|\x{ord(self._delimiter):02x})[\s"]*\d')
         index = next((index for index, title in enumerate(titles) if title), 0)

@@ -27,6 +27,8 @@ class ReadOptions(NamedTuple):
     is_stream: bool = False
     """The rows are submitted as they are read, so each file is synced first."""
     on_rejected: Callable[[list[RejectedRow]], None] | None = None
+    earlier_columns: Collection[str] = ()
+    """Those that earlier runs had keys for."""
 
     def is_strict(self) -> bool:
         """Whether a row that is read twice would be submitted twice, against the feed's promise."""
@@ -49,7 +51,9 @@ class CsvInput:
     def extend_schema(self, files: Sequence[SampleFile], can_wait: bool) -> bool:
         """Return `False` if the schema needs more rows, and `can_wait`."""
         try:
-            self.schema = propose_schema(files, self.schema, self.notices, self.options.propose_series)
+            self.schema = propose_schema(
+                files, self.schema, self.notices, self.options.propose_series, self.options.earlier_columns
+            )
         except SampleTooSmallError as error:
             if not can_wait:
                 raise

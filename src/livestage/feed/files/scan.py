@@ -347,7 +347,9 @@ class Scan:
                 break
             with contextlib.suppress(SchemaError):
                 samples = list_samples({name: file}, should_follow=False)
-                schemas[schema_index] = propose_schema(samples, schema, Notices(lambda _: None))
+                schemas[schema_index] = propose_schema(
+                    samples, schema, Notices(lambda _: None), None, schema.columns
+                )
         return scanner
 
     def _iterate_row_pairs(self, name: str) -> Iterator[tuple[bytes, ...]]:

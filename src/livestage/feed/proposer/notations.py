@@ -14,7 +14,7 @@ from livestage.feed.schema import VALUE_ROLES, Role, SampleTooSmallError, Schema
 def propose_decimal(sample: LayoutSample, names: Sequence[str], schema: Schema) -> str | None:
     """Return the mark that most deciding cells have, or `None` if there are none or the files differ."""
     layout, votes, ambiguous = sample.layout, [Counter[str]() for _ in sample.tables], []
-    for name in names:
+    for name in () if sample.has_records else names:
         for counts, cells in zip(votes, sample.list_columns(name, tuple(schema.decimal_marks)), strict=True):
             if layout.delimiter == ",":
                 is_float = match_cells(cells, r"^-?\d+\.\d+$")

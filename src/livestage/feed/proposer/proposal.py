@@ -1,6 +1,6 @@
 """Completes a schema from a sample. Each unset key gets the only reading that fits, or is refused."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import pyarrow as pa
 from msgspec import structs
@@ -25,16 +25,20 @@ def propose_schema(
     stated: Schema,
     notices: Notices,
     propose_series: SeriesProposer | None = None,
+    earlier_columns: Collection[str] = (),
 ) -> Schema:
     """Return `stated` with a layout for each header and a role for each column. No set key changes.
 
-    Without `propose_series`, the schema is for a model that takes rows.
+    Without `propose_series`, the schema is for a model that takes rows. A key may name one of
+    `earlier_columns`, although no file has it any more.
     """
     sampler = Sampler(stated)
     sampler.read_files(files)
     schema, samples = sampler.schema, list(sampler.samples.values())
     if samples:
-        schema = resolve_names(schema, {name for layout in schema.layouts for name in layout.names})
+        schema = resolve_names(
+            schema, {name for layout in schema.layouts for name in layout.names}, earlier_columns
+        )
     known_headers = {(item.delimiter, item.names) for item in map(stated.resolve_layout, stated.layouts)}
     for sample in samples:
         sample.layout = schema.resolve_layout(sample.layout)

@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import structs
 
-from livestage.feed.column_names import is_influx_header
+from livestage.feed.column_names import is_influx_header, normalize_name
 from livestage.feed.csv_reader import headers
 from livestage.feed.csv_reader.dates import is_date
 from livestage.feed.csv_reader.numbers import FLOAT, is_number, mark_missing, split_quantity
@@ -25,6 +25,7 @@ from livestage.feed.csv_reader.records import Mask, TextDecoder, match_cells
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.headers import FoundHeader, find_header
 from livestage.feed.proposer.names import PORT_NAME
+from livestage.feed.records.encoding import parse_partition_keys
 from livestage.feed.schema import (
     Layout,
     SampleTooSmallError,
@@ -79,9 +80,18 @@ class LayoutSample:
         """Of the records of all tables."""
         return pa.concat_arrays([item.table.records.texts for item in self.tables])
 
+    @property
+    def has_records(self) -> bool:
+        return any(item.table.has_records for item in self.tables)
+
+    @cached_property
+    def partition_keys(self) -> set[str]:
+        """The columns that are in the names of directories."""
+        return {normalize_name(key) for item in self.tables for key in parse_partition_keys(item.file.name)}
+
     @cached_property
     def _is_comment(self) -> Mask:
-        return match_cells(self.texts, r"^\s*(# |```)")
+        return match_cells(self.texts, r"^\s*(# |```)") & (not self.has_records)
 
     def get_cells(self, name: str) -> pa.Array:
         """Return the cells of all tables. Those of a comment, and missing ones, are empty."""

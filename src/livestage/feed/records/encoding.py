@@ -132,6 +132,14 @@ def iterate_parquet_blocks(file: IO[bytes], keys: Record) -> Iterator[bytes]:
     def convert_column(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
         if pa.types.is_timestamp(column.type) and column.type.tz:
             return column.cast(pa.timestamp(column.type.unit, "UTC"))
+        if (
+            pa.types.is_binary(column.type)
+            or pa.types.is_large_binary(column.type)
+            or pa.types.is_fixed_size_binary(column.type)
+        ):
+            return pa.array(
+                [v and v.decode(errors="backslashreplace") for v in column.to_pylist()], pa.string()
+            )
         if pa.types.is_nested(column.type):
             values = column.to_pylist()
             return pa.array(
