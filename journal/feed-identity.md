@@ -107,11 +107,11 @@ Two repeats remained after a lost state file. Both changed a fed file's values, 
 | Cause | Rejected | Chosen |
 |---|---|---|
 | Another key, and the file was saved in another notation | A digest of the stated keys alone. It refuses, but only the latest keys can be stated again, and a file that was fed under earlier ones can return later | The cursor has the stated keys after each change, up to 1 KiB, and above that their digest. A feed without its state applies the latest, and reads each new file's first rows under the earlier ones too |
-| A later JSON line has a new field, so each earlier row gained an empty cell | Omitting empty cells without naming the others: `1,` would equal `,1` | A row's digest has the name and the value of each filled cell |
+| A later JSON line has a new field, so each earlier row gained an empty cell | The name and the value of each filled cell. It was built first, and made a moved file new once a title was edited | Only the values of the filled cells. `1,` now equals `,1`, which matters only for files whose rows can be equal anyway |
 
 The first guess was that the first repeat needed a lost state file. It did not: an earlier schema has no layout for a file with another delimiter, and the error was
-taken for "not fed". The earlier schema is now extended from that file. The cost of the names: a file whose header is edited is in doubt, where it used to continue if the names kept their order.
-Encoding a block for its digests takes longer, in ms of CPU time in three alternating runs: 13.9 to 16.0 before and 19.0 to 24.9 after for 50,000 rows of 3 columns, and 3.2 to 6.2 and 8.1 to 10.0 for 6,000 rows of 21.
+taken for "not fed". The earlier schema is now extended from that file.
+The digest's input costs COST
 
 A batch with more files than a cursor holds still stops a feed that has lost its state file. Its other positions could go into the batch's header, but 64 KiB
 only moves the limit. Searching for the files whose ends give the cursor's digest fails once one of them is deleted. Neither was built.

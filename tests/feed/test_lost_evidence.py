@@ -219,3 +219,12 @@ def test_key_of_the_cursor_may_name_a_column_that_no_file_has_any_more(trial):
     (trial.spool / "c.csv").write_text("value;time\n1004;4\n1005;5\n")
     trial.run_feed()
     assert trial.list_indices() == list(range(6))
+
+
+def test_moved_file_with_another_title_is_not_fed_again_without_a_state_file(trial):
+    path = trial.write_rows("a.csv", 0, 4)
+    trial.run_feed()
+    replace_file(path, path.read_text().replace("time", "index"), "b.csv")
+    trial.state_path.unlink()
+    with pytest.raises(SourceChangedError, match=r"b\.csv starts with the 4 rows"):
+        trial.run_feed()

@@ -132,6 +132,15 @@ def test_successor_continues_after_the_read_log_of_its_predecessor(trial, tmp_pa
     assert trial.list_indices() == list(range(19))
 
 
+def test_large_integer_is_still_rounded_after_the_migration(trial):
+    prepare_rows(trial, RELEASES[-1])
+    for index in (19, 20):
+        append_bytes(trial.spool / "c.csv", f"2024-10-24 12:{index},a,{1000 + index},{2**53 + 1}\n".encode())
+        trial.run_feed()
+        trial.state_path.unlink()
+    assert trial.list_indices() == list(range(21))
+
+
 def test_without_the_read_log_the_job_confirms_each_batch_of_a_directory(trial):
     trial.cluster.batches = [encode_batch({"value": np.arange(i, i + 4)}) for i in (1000, 1004, 1008)]
     for name, start in (("a.csv", 4), ("b.csv", 0), ("c.csv", 8)):

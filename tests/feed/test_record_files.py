@@ -254,3 +254,14 @@ def test_string_with_a_comma_changes_the_reading_of_no_number(tmp_path, text):
 def test_bytes_that_are_not_utf_8_are_escaped(tmp_path):
     write_frame(pd.DataFrame({"a": [b"\xff", "é".encode(), b""], "b": 1}), path := tmp_path / "a.parquet")
     assert read_table(path)["a"] == ["\\xff", "é", ""]
+
+
+def test_files_whose_first_texts_share_their_first_lines_are_both_fed(trial):
+    for start in (0, 2):
+        texts = [f"Dear customer,\n\n\n{index}" for index in (start, start + 1)]
+        write_frame(
+            pd.DataFrame({"text": texts, "value": [1000 + start, 1001 + start]}),
+            trial.spool / f"{start}.jsonl",
+        )
+        trial.run_feed()
+    assert trial.list_indices() == list(range(4))

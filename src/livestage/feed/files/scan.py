@@ -21,6 +21,7 @@ from livestage.feed.files.scanner import FileScanner, list_row_values, list_text
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.proposal import propose_schema
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, SampleFile
+from livestage.feed.records.encoding import count_lines
 from livestage.feed.schema import Role, SampleTooSmallError, Schema, SchemaError, UnknownHeaderError
 from livestage.feed.source import Chunk, Position, SourceChangedError, create_empty_chunk
 from livestage.protocol.errors import InvalidInputError
@@ -233,6 +234,8 @@ class Scan:
             self._source.notices.report_names("found no data rows in", [name] * bool(file.signature.size))
             return None
         key, line_count = get_key(scanner.first_digest), max(line_count, line_numbers[0])
+        if get_record_format(name):  # Its rows have the numbers of records, and one can have several lines.
+            line_count = count_lines(data, 1 + line_numbers[:2][-1])
         texts = list_text_digests(data, self._source.schema.encoding, line_count + MAX_SHIFTED_LINES)
         is_changed = any(self._identifier.keys_by_text.get(text, set()) - {key} for text in texts)
         return Probe(key, texts[:line_count][-1], is_changed, head, digests, end, file.modification_time_ns)

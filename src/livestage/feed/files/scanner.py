@@ -30,26 +30,24 @@ TAIL_BYTES = 4096
 
 
 def list_row_values(rows: Rows) -> list[bytes]:
-    """Return the name and the value of each row's filled cells. Plain numbers in text count as numbers.
+    """Return each row's filled cells as bytes, by column name. Plain numbers in text count as numbers.
 
     So a further column changes no row in which it is empty, as when a later JSON line has a new field.
     """
-    numbers, texts = {"": np.full(len(rows), np.nan) if rows.times is None else rows.times}, []
+    numbers, texts = [np.full(len(rows), np.nan) if rows.times is None else rows.times], []
     for name in sorted(rows.table.column_names):
         column = rows.table[name].combine_chunks()
         if pa.types.is_string(column.type):
             is_number = pc.match_substring_regex(column, r"^-?[0-9]{1,15}(\.[0-9]+)?$")
-            text = pc.binary_join_element_wise(b"", name.encode(), column.cast(pa.binary()), b"\xff")
+            text = pc.binary_join_element_wise(b"", column.cast(pa.binary()), b"\xff")
             texts.append(pc.if_else(pc.or_(is_number, pc.equal(column, "")), b"", text))
             column = pc.if_else(is_number, column, None)
         column = column.cast(pa.int64()) if pa.types.is_timestamp(column.type) else column
-        numbers[name] = column.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
-    cells = np.empty((len(rows), len(numbers)), [("name", "<u8"), ("value", "<f8")])
-    cells["name"] = np.array([xxhash.xxh3_64_intdigest(name.encode()) for name in numbers], np.uint64)
-    cells["value"] = matrix = np.column_stack(list(numbers.values()))
+        numbers.append(column.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
+    matrix = np.column_stack(numbers).astype("<f8")
     is_filled = ~np.isnan(matrix)
-    offsets = np.append(0, cells.itemsize * is_filled.sum(axis=1).cumsum()).astype(np.int32)
-    buffers = [None, pa.py_buffer(offsets), pa.py_buffer(cells.view("V16")[is_filled].tobytes())]
+    offsets = np.append(0, matrix.itemsize * is_filled.sum(axis=1).cumsum()).astype(np.int32)
+    buffers = [None, pa.py_buffer(offsets), pa.py_buffer(matrix[is_filled])]
     packed = pa.Array.from_buffers(pa.binary(), len(rows), buffers)
     values: list[bytes] = pc.binary_join_element_wise(packed, *texts, b"").to_pylist()
     return values

@@ -4,6 +4,7 @@ import codecs
 import csv
 import io
 import itertools
+import re
 import urllib.parse
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import IO, Any
@@ -67,6 +68,12 @@ def encode_rows(rows: Iterable[Iterable[Any]]) -> bytes:
 
 def encode_records(header: Sequence[str], records: Iterable[Record]) -> bytes:
     return encode_rows(itertools.chain([header], (map(record.get, header) for record in records)))
+
+
+def count_lines(data: bytes, row_count: int) -> int:
+    """Return those of the first `row_count` rows that were encoded."""
+    rows = re.finditer(rb'(?:[^"\n]++|"[^"]*+")*+\n', data)
+    return sum(row[0].count(b"\n") for row in itertools.islice(rows, row_count))
 
 
 def parse_partition_keys(file_name: str) -> Record:
