@@ -111,7 +111,7 @@ Two repeats remained after a lost state file. Both changed a fed file's values, 
 
 The first guess was that the first repeat needed a lost state file. It did not: an earlier schema has no layout for a file with another delimiter, and the error was
 taken for "not fed". The earlier schema is now extended from that file.
-The digest's input costs COST
+In three alternating runs, encoding 50,000 rows of 3 columns for their digests took 16.6 to 18.8 ms of CPU time before, and 18.1 to 19.4 after. For 6,000 rows of 21 it was 5.6 to 6.2, and 3.1 to 3.8.
 
 A batch with more files than a cursor holds still stops a feed that has lost its state file. Its other positions could go into the batch's header, but 64 KiB
 only moves the limit. Searching for the files whose ends give the cursor's digest fails once one of them is deleted. Neither was built.

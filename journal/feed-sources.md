@@ -46,6 +46,11 @@ The cost is that a history is downloaded three times. Only one of them is conver
 
 A part's `KEY=VALUE` directories become columns. The first version stopped there, and the forecaster then trained on `year`, `month`, `day` and `hour` as gauges. A key is now never proposed as values.
 
+## Rules for CSV that applied to records
+
+A record such as `{"text": "# a"}` was dropped as a comment, and one with `Total` and a null as a summary. A string `1,5` could make the comma the decimal mark of a file's real numbers.
+These rules describe what people write around a table, so none applies to records now.
+
 ## Pacing
 
 Deriving `--rows-per-batch` from the data's rate was rejected without a run: it cannot go below one row, and a history would be read at the speed of real time. Batches are due by the clock instead.

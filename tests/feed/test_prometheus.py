@@ -1,7 +1,6 @@
 """A real Prometheus, whose samples `promtool` has imported."""
 
 import json
-import subprocess
 import time
 from datetime import UTC, datetime
 
@@ -18,11 +17,11 @@ from tests.commands import run_command
 from tests.feed.receivers import JOB, CrashError, FakeCluster, feed_source
 from tests.feed.servers import (
     CallbackNotices,
-    Server,
     crash_after_batch,
     feed_through_crashes,
     feed_url,
-    find_free_ports,
+    import_samples,
+    run_prometheus,
 )
 
 SCRAPE_COUNT, INTERVAL_S = 120, 60
@@ -41,27 +40,10 @@ def format_samples():
     return "\n".join([*lines, "# EOF\n"])
 
 
-def import_samples(directory, text):
-    """A running server reads them after its next start."""
-    (directory / "samples.txt").write_text(text)
-    command = ["promtool", "tsdb", "create-blocks-from", "openmetrics", "samples.txt", "data"]
-    subprocess.run(command, cwd=directory, check=True, capture_output=True)
-
-
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
-    directory, (port,) = tmp_path_factory.mktemp("prometheus"), find_free_ports(1)
-    import_samples(directory, format_samples())
-    (directory / "prometheus.yml").touch()
-    options = ["--config.file=prometheus.yml", "--storage.tsdb.path=data"]
-    command = ["prometheus", *options, f"--web.listen-address=127.0.0.1:{port}"]
-    server = Server(command, f"http://127.0.0.1:{port}/-/ready", directory)
-    server.url, server.directory = f"prometheus+http://127.0.0.1:{port}", directory
-    try:
-        server.start_process()
+    with run_prometheus(tmp_path_factory.mktemp("prometheus"), format_samples()) as server:
         yield server
-    finally:
-        server.kill_process()
 
 
 def create_url(server, query, scrape_count=None):
