@@ -13,7 +13,7 @@ Several outages had one shape: a role showed signs of life, made no progress, an
 | A leader whose only worker had a hung disk | Its lease | An end to the resignations, each of which left the job without a leader |
 
 The rule is now the same for each: only the role's own progress resets its timeout, each expiry doubles it, and no state is final.
-`protocol/progress_clock.py` has that for the leader and for refusals. The watchdog counts ticks of one call, and the election measures another process, so those two have their own few lines.
+`protocol/progress_clock.py` has that for the leader, the watchdog and refusals. The election measures another process, so it has its own few lines.
 
 ## A leader
 
@@ -85,16 +85,23 @@ One run each, in network namespaces, until a write of 3 kB and a commit after th
 
 ## An executor
 
-No schedule of restarts keeps P4 for repeated hangs, which stay [an open bug](bugs/repeated-hangs-look-like-a-slow-batch.md), but every finite series of them can end. The holder that restarts a call that is slow everywhere now repeats that.
-By arithmetic, with two holders:
+No schedule of restarts keeps P4 for every series of hangs ([the bug](bugs/repeated-hangs-look-like-a-slow-batch.md)). The first rule let one holder restart a call that was slow
+everywhere after 10, 60 and 120 s, and gave a call that hung on one holder 20, 60 and 120 s. So a second hang missed P4.
 
-| Timeouts | A call of 40 s | A call of 100 s | Two hangs on both holders |
-|---|---|---|---|
-| 10 s, once | 50 s | 110 s | Never |
-| 10, 20, 40 s | 70 s | 170 s | 50 s |
-| 10, 60, 120 s (chosen) | 50 s | 170 s | 130 s |
+Now the holders of a slow step divide the two cases. One restarts every 10 s and needs no doubling, since the others never restart. Every other timeout comes from one progress clock for the step.
+The step's time in the simulator, with two holders and no spare:
 
-A large batch is likelier than two hangs of one call, so the second timeout is long. With a third holder, the commit does not wait for the one that restarts.
+| The call | Before | After |
+|---|---|---|
+| Hangs on both holders once, twice, three times | 11, 91, 272 s | 11, 31, 61 s |
+| Hangs on one holder once, twice, three times | 20, 80, 201 s | 20, 41, 81 s |
+| Takes 24, 40, 100 s on both | 34, 50, 171 s | 45, 71, 192 s |
+| Takes 25 s on one | 45 s | 66 s |
+
+**Cost.** The last two rows. No rule avoids it: a restart at 20 s ends a second hang in time, and costs a call of 35 s its progress. P4 promises the first, and nothing for a batch that takes
+over three times the usual step. With a third holder, the commit does not wait for the one that restarts.
+
+**What failed.** Each restart counted as a failed attempt, whose retry delay grew past 1 s. The watchdog took that idle time for the call's return, both holders restarted, and a call of 75 s never ended.
 
 ## A refusal
 

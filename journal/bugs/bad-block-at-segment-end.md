@@ -16,6 +16,5 @@
 - **A torn last entry** in the block, which the mirror lacks, is rebuilt from its record and `pending/`, and written together with the mirror's entries.
   The writer alone cannot do that: to it, a torn entry and the only copy of an entry behind a transient error look the same.
   `test_single_coordinator_repairs_an_unreadable_block_with_a_torn_entry` tests it.
-- **Still open:** a repair fails if one download from a peer, which ends with the entry that reaches 8 MB, ends inside the bad block.
+- **A download** that ended with the entry that reached 8 MB could end inside the bad block. It now always covers the blocks of its first entry, as does a read of the mirror.
 - **Later:** the mirror [now rewrites a block that two of the scrub's ranges share](mirror-keeps-unreadable-block.md).
-- **Expected to fail:** `test_unreadable_block_is_rewritten_after_a_start[1-*]`.

@@ -11,4 +11,7 @@
   a healthy job, both after a choice and after the return of the newer coordinator.
 - **Not tried:** removing the member during `history choose`. It would not cover the return without a choice, and the coordinators do not
   control etcd's processes. Once the member leads, its removal cannot commit.
-- **Outcome:** open. It is no limit: the restored majority can remove the member before it returns. `test_majority_from_old_images_continues_once_the_returned_member_is_stopped` tests the remedy.
+- **Fix:** etcd's unit runs `livestage coordinator --check-etcd` first. It refuses the start if a peer serves a linearizable read in a lower term than that of the member's last entry,
+  which intact disks never allow. The stored current term would be no proof, since a candidate that crashed can be ahead of the leader. etcd has no command that prints either, so the check reads the write-ahead log.
+- **Not covered:** a member that kept running behind a partition, or whose check ran before the others had a leader. Stopping it lets them continue.
+- **Test:** `test_member_is_refused_beside_a_majority_from_old_images`.

@@ -12,10 +12,10 @@
   `test_both_holders_hang_twice_in_one_step`.
 - **Cost:** a slow call after a hang in the same step takes 10 s longer.
 
-## Open: the same call hangs again after its restart
+## The same call hangs again after its restart
 
-In seeds 550029 and 5893011, one call hung twice on one of two holders, with no spare. The second attempt has a timeout of 60 s. If the call hangs
-twice on all holders, it has none. Seeds 890218 and 5592519 are such cases: both holders of a stage hung, and the one that restarted hung again.
+In seeds 550029 and 5893011, one call hung twice on one of two holders, with no spare. The second attempt had a timeout of 60 s. If the call hung
+twice on all holders, it had none. Seeds 890218 and 5592519 are such cases: both holders of a stage hung, and the one that restarted hung again.
 
 No schedule of timeouts keeps P4 here. A call that needs over 30 s ends only in an attempt of over 30 s, and until it ends, a worker
 observes the same as in a hang. CPU time does not separate the two ([slow-calls.md](../slow-calls.md)). Two concurrent attempts would, but need a
@@ -27,5 +27,4 @@ second executor's memory. An attempt that gave the second try 20 s too only move
 | It hangs twice | 80 s | 41 s, and the seed passes |
 | It hangs three times | over 200 s | 101 s |
 
-The restarts now continue with a doubling timeout, also if all holders hang ([progress-clocks.md](../progress-clocks.md)).
-`test_call_that_hangs_repeatedly_is_restarted_until_it_returns` tests that.
+That table's second schedule was later chosen after all, with a doubling third timeout ([progress-clocks.md](../progress-clocks.md#an-executor)). `test_same_call_hangs_twice` tests it.

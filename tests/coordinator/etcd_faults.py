@@ -38,8 +38,8 @@ def create_two_members_anew(cluster: LocalEtcd) -> None:
         cluster.start_member(index, ETCD_NEW_CONFIG_NAME)
 
 
-def return_member_to_old_images(cluster: LocalEtcd) -> None:
-    """Member 0 returns with its own disk."""
+def restore_majority_from_old_images(cluster: LocalEtcd) -> None:
+    """Member 0 stays down, with its own disk."""
     directories = {index: cluster.members[index].directory for index in (1, 2)}
     for restart_index in range(5):  # Each raises the raft term.
         for index in range(3):
@@ -57,5 +57,3 @@ def return_member_to_old_images(cluster: LocalEtcd) -> None:
     for index in directories:
         cluster.start_member(index)
     commit_values(cluster, 1, 50)
-    cluster.start_member(0)
-    time.sleep(5)  # The election that the member causes.

@@ -1,13 +1,18 @@
 """The manual's remedies for a majority of etcd members that has forgotten its log."""
 
 import shutil
+import time
 from pathlib import Path
 
+import pytest
+
+from livestage.protocol.errors import LivestageError
 from livestage.provisioning.etcd_config import ETCD_NEW_CONFIG_NAME
+from livestage.provisioning.etcd_start import check_member_start
 from livestage.testbed.etcd import LocalEtcd
 from tests.coordinator.etcd_faults import (
     create_two_members_anew,
-    return_member_to_old_images,
+    restore_majority_from_old_images,
     store_large_value,
 )
 
@@ -23,8 +28,21 @@ def test_new_cluster_follows_two_members_that_were_created_beside_an_old_one(tmp
         assert store_large_value(cluster, 0)
 
 
-def test_majority_from_old_images_continues_once_the_returned_member_is_stopped(tmp_path: Path) -> None:
+def test_member_is_refused_beside_a_majority_from_old_images(tmp_path: Path) -> None:
     with LocalEtcd(tmp_path) as cluster:
-        return_member_to_old_images(cluster)
+        restore_majority_from_old_images(cluster)
+        with pytest.raises(LivestageError, match="--replace-etcd"):
+            check_member_start(cluster.members[0].directory, cluster.store_config)
+        cluster.start_member(0)  # An operator who omits the check stops it again.
+        time.sleep(5)  # The election that the member causes.
         cluster.kill_member(0)
         assert store_large_value(cluster, 1)
+
+
+@pytest.mark.parametrize("stopped_count", [1, 2, 3])
+def test_member_with_a_current_disk_may_start(tmp_path: Path, stopped_count: int) -> None:
+    with LocalEtcd(tmp_path) as cluster:
+        assert store_large_value(cluster, 0)
+        for index in range(stopped_count):
+            cluster.kill_member(index)
+        check_member_start(cluster.members[0].directory, cluster.store_config)

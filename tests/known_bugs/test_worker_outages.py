@@ -5,7 +5,6 @@ from dataclasses import replace
 import pytest
 
 from tests.known_bugs.stalls import assert_commits_resume
-from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 from tests.simulation.test_worker_outages import LONG_COPIES
 
@@ -42,14 +41,3 @@ def test_one_holder_returns_after_a_stage_crash() -> None:
         simulation.scheduler.run_for(4)  # The start-up of a real worker with a small model.
         cluster.start_node(holders[0])
         assert_commits_resume(simulation, fault_time)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a holder does not dial its stage's learners")
-def test_crash_just_after_the_survivor_became_undialable() -> None:
-    with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        survivor, other = cluster.get_holders(0)
-        cluster.network.undialable_names.add(survivor.name)
-        cluster.kill_node(other)
-        assert_commits_resume(simulation)

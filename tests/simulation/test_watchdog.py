@@ -16,16 +16,11 @@ from tests.simulation.test_faulty_servers import TWO_HOLDERS
 from tests.simulation.test_shard_faults import SHARDED
 
 
-@pytest.mark.parametrize(
-    ("delays_s", "restart_count"),
-    [((24, 24), 1), ((15, 35), 1), ((35, 15), 1), ((200, 300), 3), ((24, 24, 24), 1)],
-)
-def test_call_that_is_slow_on_every_holder_is_left_running(
-    delays_s: tuple[int, ...], restart_count: int
-) -> None:
-    """One holder restarts after 10, 70 and 190 s, which delays the commit only if it needs that holder."""
+@pytest.mark.parametrize("delays_s", [(24, 24), (15, 35), (35, 15), (200, 300), (24, 24, 24)])
+def test_call_that_is_slow_on_every_holder_is_left_running(delays_s: tuple[int, ...]) -> None:
+    """One holder restarts it until another returns, which delays the commit only if it needs that holder."""
     settings = replace(TWO_HOLDERS, holders_per_stage=len(delays_s), server_count=3 * len(delays_s) + 2)
-    restart_s = TIMEOUTS.trend_s if len(delays_s) == 2 else 0
+    duration_s = sum(delays_s) if len(delays_s) == 2 else max(delays_s)
     with create_simulation(settings=settings) as simulation:
         cluster, coverage = simulation.cluster, simulation.scheduler.coverage
         simulation.warm_up()
@@ -37,13 +32,10 @@ def test_call_that_is_slow_on_every_holder_is_left_running(
         simulation.scheduler.run_for(min(delays_s) - 1)
         assert cluster.get_status().slow_stages == (1,)
         assert "every holder of stage 1" in cluster.get_status().advice
-        simulation.wait_until(
-            lambda: simulation.history.head > head,
-            max(delays_s) - min(delays_s) + restart_s + 5,
-            "test",
-            "a commit",
-        )
-        assert (coverage["executor_interrupted"], coverage["halted"]) == (restart_count, 0)
+        timeout_s = duration_s - min(delays_s) + 5
+        simulation.wait_until(lambda: simulation.history.head > head, timeout_s, "test", "a commit")
+        assert 1 <= coverage["executor_interrupted"] <= max(delays_s) // TIMEOUTS.trend_s
+        assert coverage["halted"] == 0
 
 
 def test_shard_that_is_slow_on_each_of_its_holders_is_left_running(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -63,7 +55,7 @@ def test_shard_that_is_slow_on_each_of_its_holders_is_left_running(monkeypatch: 
         simulation.scheduler.run_for(6)
         assert not simulation.scheduler.run_until(lambda: cluster.get_status().slow_stages != (1,), 18, 0.1)
         simulation.wait_until(lambda: simulation.history.head >= step, 45, "test", "a commit")
-        assert (coverage["step_failed"], coverage["halted"]) == (1, 0)
+        assert (coverage["step_failed"], coverage["halted"]) == (2, 0)
 
 
 @pytest.mark.parametrize("stages", [(0,), (1,), (2,), (0, 2)])
@@ -147,7 +139,7 @@ def test_slow_call_is_left_running_after_another(
     first_delays_s: list[float], delays_s: tuple[int, int]
 ) -> None:
     duration_s, halt_count = measure_delayed_step([[first_delays_s, [delay_s]] for delay_s in delays_s])
-    assert duration_s <= first_delays_s[-1] + max(delays_s) + len(first_delays_s) * TIMEOUTS.trend_s + 5
+    assert duration_s <= 2 * first_delays_s[-1] + sum(delays_s) + (len(first_delays_s) - 1) * TIMEOUTS.trend_s + 5
     assert halt_count == 0
 
 
@@ -164,7 +156,7 @@ def test_very_slow_call_takes_at_most_the_sum_of_its_durations(delays_s: tuple[i
 
 
 @pytest.mark.parametrize(
-    ("hanging_holder_count", "hang_count", "timeouts_s"), [(1, 3, [60, 120]), (2, 2, [60])]
+    ("hanging_holder_count", "hang_count", "timeouts_s"), [(1, 3, [20, 40]), (2, 3, [20])]
 )
 def test_call_that_hangs_repeatedly_is_restarted_until_it_returns(
     hanging_holder_count: int, hang_count: int, timeouts_s: list[int]
@@ -173,3 +165,14 @@ def test_call_that_hangs_repeatedly_is_restarted_until_it_returns(
     delays_s = [[[HANG_S] * hang_count * (index < hanging_holder_count) + [0], [0]] for index in range(2)]
     duration_s, _ = measure_delayed_step(delays_s)
     assert duration_s <= TIMEOUTS.hang_s + hanging_holder_count * sum(timeouts_s) + 5
+
+
+@pytest.mark.parametrize("hang_counts", [(2, 2), (2, 0), (0, 2)])
+def test_same_call_hangs_twice(hang_counts: tuple[int, int]) -> None:
+    duration_s, _ = measure_delayed_step([[[HANG_S] * count + [0], [0]] for count in hang_counts])
+    assert duration_s <= (TIMEOUTS.trend_s if all(hang_counts) else TIMEOUTS.hang_s) + RESUME_LIMIT_S
+
+
+@pytest.mark.parametrize("seed", [550029, 5893011])
+def test_executor_hangs_cause_no_lasting_model_error(seed: int) -> None:
+    assert run_seed(seed).violation is None

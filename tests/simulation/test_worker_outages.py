@@ -372,3 +372,13 @@ def test_wrong_results_in_two_stages() -> None:
 
 def test_holder_copies_the_state_if_no_peer_has_its_damaged_record() -> None:
     assert run_seed(5595175).violation is None
+
+
+def test_crash_just_after_the_survivor_became_undialable() -> None:
+    with create_simulation(settings=Settings(server_count=5, holders_per_stage=2)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        survivor, other = cluster.get_holders(0)
+        cluster.network.undialable_names.add(survivor.name)
+        cluster.kill_node(other)
+        assert_commits_resume(simulation)

@@ -6,16 +6,16 @@ from unittest.mock import Mock
 
 import pytest
 
+from livestage.storage import log_mirror
 from livestage.storage.files import BLOCK_SIZE, LocalFileSystem, write_over_bad_sector
 from livestage.storage.log import LogDamageError, LogWriter
-from livestage.storage.log_format import get_segment_path
+from livestage.storage.log_format import decode_intact_entries, get_segment_path
 from livestage.storage.log_mirror import MIRROR_DIRECTORY, LogMirror
 from tests.storage.bad_block import BadBlock
 from tests.storage.test_log import MANIFEST, create_entries
 
 ENTRIES = create_entries(50)
 SEGMENT = get_segment_path("log", 1)
-PARTIAL_SOURCE_FAILS = pytest.mark.xfail(strict=True, raises=OSError, reason="the write ends in the block")
 
 
 def create_log(directory):
@@ -25,14 +25,22 @@ def create_log(directory):
 
 
 @pytest.mark.parametrize("offset", [BLOCK_SIZE, -1], ids=["middle", "end"])
-@pytest.mark.parametrize("entry_count", [pytest.param(1, marks=PARTIAL_SOURCE_FAILS), len(ENTRIES)])
-def test_unreadable_block_is_rewritten_after_a_start(tmp_path, offset, entry_count):
-    file_system, _, expected = create_log(tmp_path)
+@pytest.mark.parametrize("size_limit", [1, 1 << 20])
+@pytest.mark.parametrize("is_mirror", [False, True], ids=["peer", "mirror"])
+def test_unreadable_block_is_rewritten_after_a_start(tmp_path, monkeypatch, offset, size_limit, is_mirror):
+    """With the lowest `size_limit`, one entry fills a download."""
+    monkeypatch.setattr(log_mirror, "MAX_TRANSFER_BYTES", size_limit)
+    file_system, writer, expected = create_log(tmp_path)
+    (mirror := LogMirror(file_system)).store_entries(writer, ENTRIES)
+    (tmp_path / "peer").mkdir()
+    _, peer, _ = create_log(tmp_path / "peer")
     block = BadBlock(file_system, SEGMENT, offset % len(expected))
     writer = LogWriter(file_system, MANIFEST)
     assert writer.last_step < len(ENTRIES)
-    while writer.last_step < len(ENTRIES):
-        writer.append_entries(ENTRIES[writer.last_step : writer.last_step + entry_count])
+    while (step := writer.last_step + 1) <= len(ENTRIES):
+        extent = peer.segments.locate_entries(step, len(ENTRIES), size_limit)
+        download = decode_intact_entries(memoryview(expected[extent.start : extent.stop]), step)
+        writer.append_entries(mirror.read_lost_entries(writer, step, len(ENTRIES)) if is_mirror else download)
         data, end = (tmp_path / SEGMENT).read_bytes(), block.start + BLOCK_SIZE
         assert (data[: block.start], data[end:]) == (expected[: block.start], expected[end:])
     assert block.is_repaired and (tmp_path / SEGMENT).read_bytes() == expected

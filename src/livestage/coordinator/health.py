@@ -145,7 +145,8 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
         advice = (
             "Start the etcd members, or restore the network between them; etcd also dials its peers through "
             "an HTTPS_PROXY in its environment, so unset that. But stop and replace a member that was down "
-            "while the others ran from old images."
+            "while the others ran from old images. If most members have lost their disks, empty all of "
+            "them, and create a new cluster."
         )
         if all(member.state is StoreMemberState.DIVERGED for member in members):
             cause = "the contents of its members differ"

@@ -287,9 +287,9 @@ class View(Message, frozen=True, kw_only=True):
     revoked: tuple[str, ...] = ()
     """Names whose certificates are no longer accepted."""
     should_restart_call: bool = False
-    """The recipient restarts its executor once in a slow call of step `head + 1`, which may have hung."""
+    """The recipient restarts its executor in a slow call of step `head + 1`, which may have hung."""
     is_step_slow: bool = False
-    """Every holder of the stage is in a slow call of step `head + 1`, so none interrupts it."""
+    """Every holder of the stage is in a slow call of step `head + 1`, so only one restarts it."""
     is_copy_deferred: bool = False
     """The learner waits in its stage's copy queue, and keeps its chunks."""
     is_step_deferred: bool = False
@@ -522,6 +522,10 @@ class PinResponse(BulkMessage, frozen=True):
 
 class PinRelease(BulkMessage, frozen=True):
     pass
+
+
+class OpenConnection(BulkMessage, frozen=True):
+    """From a holder to a learner, whose requests then have a connection even if it cannot dial the holder."""
 
 
 class RecordOffer(BulkMessage, frozen=True):

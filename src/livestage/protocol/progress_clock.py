@@ -17,6 +17,13 @@ class ProgressClock:
     def record_progress(self) -> None:
         self._expiry_count = 0
 
+    def record_expiry(self) -> None:
+        self._start_time = None
+        self._expiry_count += 1
+
+    def get_timeout(self, initial_timeout_s: float) -> float:
+        return compute_backoff(initial_timeout_s, self._expiry_count, self._max_timeout_s)
+
     def stop(self) -> None:
         """The obstacle has ended, or an attempt to end it has started."""
         self._start_time = None
@@ -25,8 +32,6 @@ class ProgressClock:
         """Call it while an obstacle lasts. Return true, and stop, once that has lasted for the timeout."""
         if self._start_time is None:
             self._start_time = now
-        timeout_s = compute_backoff(initial_timeout_s, self._expiry_count, self._max_timeout_s)
-        if now - self._start_time < timeout_s:
-            return False
-        self._start_time, self._expiry_count = None, self._expiry_count + 1
-        return True
+        if is_expired := now - self._start_time >= self.get_timeout(initial_timeout_s):
+            self.record_expiry()
+        return is_expired

@@ -72,6 +72,11 @@ def enable_revocation_list(directory: Path) -> None:
             sync_paths([path, directory])
 
 
+def read_data_directory(directory: Path) -> Path:
+    """Return that of the member which runs in `directory`."""
+    return directory / str(_read_settings(directory / ETCD_CONFIG_NAME).get("data-dir"))
+
+
 def _update_settings(path: Path, settings: Mapping[str, object]) -> None:
     _write_settings(path, _read_settings(path) | dict(settings))
 

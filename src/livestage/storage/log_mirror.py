@@ -9,7 +9,7 @@ from livestage.protocol.environment import FileSystem
 from livestage.storage import log_format
 from livestage.storage.files import BLOCK_SIZE, write_over_bad_sector
 from livestage.storage.log_format import HEADER_SIZE, LogDamageError, LogEntry, UnreadableEntryError
-from livestage.storage.log_segments import LogSegments
+from livestage.storage.log_segments import LogSegments, get_range_end
 from livestage.storage.log_writer import LogWriter
 
 MIRROR_DIRECTORY = "log-mirror"
@@ -60,17 +60,18 @@ class LogMirror:
         entries: list[LogEntry] = []
         end_step = log_format.get_segment_start(first_step) + log_format.STEPS_PER_SEGMENT
         with contextlib.suppress(LogDamageError):
-            first_offset = offset = log.segments.find_offset(first_step)
+            offset, limit_offset = log.segments.find_offset(first_step), 0
             for step in range(first_step, min(last_step + 1, end_step)):
                 entry, size = _read_entry(self._segments, step, offset)
                 entries.append(entry)
+                limit_offset = limit_offset or get_range_end(offset, offset + size, MAX_TRANSFER_BYTES)
                 offset += size
                 with contextlib.suppress(LogDamageError):
                     following, _ = _read_entry(log.segments, step + 1, offset)
                     if following.record.previous_hash != entry.record.compute_hash():
                         return []
                     break
-                if offset - first_offset >= MAX_TRANSFER_BYTES:
+                if offset >= limit_offset:
                     break
         if entries and first_step > log.first_step:
             with contextlib.suppress(LogDamageError):

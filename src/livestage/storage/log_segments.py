@@ -9,10 +9,18 @@ from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.records import CommitRecord
 from livestage.storage import log_format
-from livestage.storage.files import DAMAGE_ERRNOS
+from livestage.storage.files import BLOCK_SIZE, DAMAGE_ERRNOS
 from livestage.storage.log_format import HEADER_SIZE, EntryHeader, LogDamageError, LogEntry, TrimMarker
 
 MAX_INDEXED_SEGMENTS = 8
+
+
+def get_range_end(first_offset: int, second_offset: int, size_limit: int) -> int:
+    """Return the offset that the last entry of a range reaches, given those of its first two entries.
+
+    The range covers every block of its first entry, since only a write of a whole block repairs one.
+    """
+    return max(first_offset + size_limit, second_offset + -second_offset % BLOCK_SIZE)
 
 
 class LogSegments:
@@ -79,14 +87,16 @@ class LogSegments:
     def locate_entries(self, first_step: int, last_step: int, size_limit: int) -> range:
         """Return the offsets of the entries from `first_step` on that precede any damaged header.
 
-        They end with `last_step`, with the segment, or with the entry that reaches `size_limit`.
+        They end with `last_step`, with the segment, or as `get_range_end` says.
         """
         start = log_format.get_segment_start(first_step)
         first_offset = end_offset = self.find_offset(first_step)
+        limit_offset = 0
         with contextlib.suppress(LogDamageError):
             for step in range(first_step, min(last_step + 1, start + log_format.STEPS_PER_SEGMENT)):
                 end_offset = self._find_entry_offset(start, step + 1 - start)
-                if end_offset - first_offset >= size_limit:
+                limit_offset = limit_offset or get_range_end(first_offset, end_offset, size_limit)
+                if end_offset >= limit_offset:
                     break
         return range(first_offset, end_offset)
 

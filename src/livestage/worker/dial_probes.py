@@ -1,12 +1,13 @@
 """Opens new connections to the peers that the view names, which shows whether a learner could dial them.
 
-Messages show less, since they also use a connection that the peer has dialed, as from behind NAT.
+Messages show less, since they also use a connection that the peer has dialed, as from behind NAT. So
+a holder from which no learner can copy otherwise dials its learners.
 """
 
 import math
 from functools import partial
 
-from livestage.protocol.messages import DialTarget
+from livestage.protocol.messages import DialTarget, OpenConnection, View
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.worker.actions import DialPeer, Outbox
 
@@ -19,6 +20,7 @@ class DialProber:
         self._outbox = outbox
         self._due_times: dict[DialTarget, float] = {}
         """Infinite during a dial."""
+        self._learner_time = -math.inf
 
     def set_targets(self, targets: tuple[DialTarget, ...]) -> None:
         """All are dialed again, so that a failure of this worker's own link shows in every result."""
@@ -33,6 +35,13 @@ class DialProber:
             if due_time <= self._outbox.now:
                 self._due_times[target] = math.inf
                 self._outbox.add_action(DialPeer(target, partial(self._finish_dial, target)))
+
+    def dial_learners(self, view: View) -> None:
+        """With other holders, the leader replaces an undialable one, and the learner copies from those."""
+        if view.is_holder and self._outbox.now >= self._learner_time and not view.get_other_holders():
+            self._learner_time = self._outbox.now + TIMEOUTS.retry_s
+            for learner in view.get_other_members():
+                self._outbox.send(learner.name, OpenConnection())
 
     def _finish_dial(self, target: DialTarget, is_reached: bool) -> None:
         if target in self._due_times:

@@ -314,6 +314,7 @@ class WorkerMachine:
             self._revisions.handle_tick(self.view, self.session)
         if self.session is not None:
             self.session.handle_tick()
+            self._dials.dial_learners(self.session.view)
         elif self.phase is WorkerPhase.IDLE:
             self._spare_disk.handle_tick()
         if self.phase is not WorkerPhase.IDLE or not self._spare_disk.is_probe_requested:

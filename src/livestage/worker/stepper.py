@@ -403,8 +403,10 @@ class Stepper:
             text += f"\nOne call of model code in step {step} did not return within {hang_s:.0f} s."
         text = text[-MAX_TRACEBACK_LENGTH:]
         self._context.outbox.log_event("step_failed", step=step, traceback=text)
+        if task is self.watchdog.restarted_task:
+            self.failed_attempt_count = 0
         is_repeat = self._failed_step == step and self.failed_attempt_count > 0
-        if not self._is_idle_reload and (hang_s or (is_repeat and task is not self.watchdog.restarted_task)):
+        if not self._is_idle_reload and (hang_s or is_repeat):
             self.failure = StepFailure(step, self._generation, text)
         self._retry_step(step)
 

@@ -1,13 +1,16 @@
-"""Interrupts a call of the executor that does not return, unless it is slow on every holder of the stage.
+"""Interrupts a call of the executor that does not return. See journal/progress-clocks.md.
 
-One worker cannot tell a slow call from a hung one, so each further attempt gets a longer timeout.
-A call that is slow on every holder may have hung on all, so one restarts once, and the rest do if that helps.
-That repeats for each call of a step. If a call is slow again after its restart, only that holder keeps
-restarting it, with a doubling timeout, so every finite series of hangs ends.
+One worker cannot tell a slow call from a hung one, so a progress clock doubles the timeout of each attempt.
+If a call is slow on every holder of the stage, they divide the two cases: one restarts it at a constant
+interval, and the others let it run. Whichever returns first shows the rest which case it is.
 """
+
+import math
+from dataclasses import dataclass, field
 
 from livestage.protocol.environment import Lane
 from livestage.protocol.messages import View
+from livestage.protocol.progress_clock import ProgressClock
 from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS
 from livestage.worker.actions import Outbox, StopExecutor, Task
 from livestage.worker.step_tasks import RunPass
@@ -21,9 +24,24 @@ def _get_call_key(task: Task | None) -> tuple[object, ...]:
     return (task.stream, task.direction, task.microbatch) if isinstance(task, RunPass) else (type(task),)
 
 
-def _compute_retry_timeout(interrupted_s: float) -> float:
-    """Return the timeout after an attempt of `interrupted_s`. A slow call is likelier than two hangs."""
-    return max(TIMEOUTS.absence_s, 2 * interrupted_s) if interrupted_s else 0.0
+@dataclass
+class _Attempts:
+    """Of the calls of one step."""
+
+    clock: ProgressClock = field(default_factory=lambda: ProgressClock(math.inf))
+    hung_s: float = 0.0
+    """The duration of the last call that was reported as hung."""
+    shared_s: float = 0.0
+    """For how long every holder was in a slow call."""
+
+
+def _compute_hang_timeout(attempts: _Attempts, step: int, last_compute_s: float) -> float:
+    """Return 20, 20, 40 s and so on for a usual step, so that two hangs keep P4. A build can be longer."""
+    if step == _NO_STEP:
+        return attempts.clock.get_timeout(TIMEOUTS.hang_s)
+    expected_s = max(last_compute_s, attempts.shared_s)
+    initial_s = max(TIMEOUTS.trend_s, OVERDUE_STEP_FACTOR * expected_s)
+    return max(TIMEOUTS.hang_s, attempts.clock.get_timeout(initial_s))
 
 
 class Watchdog:
@@ -38,23 +56,16 @@ class Watchdog:
         self._restarted_step = _NO_STEP
         self._restarted_calls: list[tuple[object, ...]] = []
         """The keys of the restarted calls of `_restarted_step`."""
-        self._retry_timeout_s = 0.0
-        """The least duration of the next restarted call, unless the last restart has ended a hang."""
-        self._has_peer_hung = False
-        """Whether the last restart was requested because another holder's restart had ended a slow call."""
         self._idle_s: float | None = None
         """The time without a call. `None` unless a restart has yet to show whether the slow call recurs."""
         self._task: Task | None = None
         self._running_s = 0.0
         """Counted in ticks, so that a pause of the whole server is no hang."""
-        self._hung_s: dict[int, float] = {}
-        """By step, the duration of the last interrupted call."""
-        self._shared_s: dict[int, float] = {}
-        """By step, the longest that a call ran while every holder was in a slow call."""
+        self._attempts: dict[int, _Attempts] = {}
 
     def get_hang_duration(self, step: int) -> float:
         """Return after how long a call of `step` was last interrupted, or 0."""
-        return self._hung_s.get(step, 0.0)
+        return self._attempts[step].hung_s if step in self._attempts else 0.0
 
     def get_running_s(self, task: Task | None) -> float:
         return self._running_s if task is self._task else 0.0
@@ -67,8 +78,9 @@ class Watchdog:
         task, step = self._outbox.get_running_task(Lane.COMPUTE), running_step or _NO_STEP
         self._running_s = self._running_s + TIMEOUTS.tick_s if task is self._task else 0.0
         self._task, self.slow_step = task, _NO_STEP
+        attempts = self._attempts.setdefault(step, _Attempts())
         if step != _NO_STEP:
-            self._hung_s = {step: self.get_hang_duration(step)}
+            self._attempts = {step: attempts}
         # A new holder has no `last_compute_s` yet, but no usual call takes longer than a step.
         restart_s = max(TIMEOUTS.trend_s, OVERDUE_STEP_FACTOR * last_compute_s or view.step_time_s)
         self._evaluate_restart(restart_s, view)
@@ -83,30 +95,27 @@ class Watchdog:
             return
         if self._running_s > TIMEOUTS.demotion_s:
             self.slow_step = step
+        is_requested = view.should_restart_call and step == view.head + 1
         if view.is_step_slow and step == view.head + 1:
-            self._shared_s = {step: max(self._running_s, self._shared_s.get(step, 0.0))}
-        elif view.should_restart_call and self._has_peer_hung and self._restarted_step == step:
-            self._shared_s = {}  # The other holders' calls had hung, so their durations are no estimate.
-        expected_s = 0.0 if step == _NO_STEP else max(last_compute_s, self._shared_s.get(step, 0.0))
-        timeout_s = max(
-            TIMEOUTS.hang_s,
-            OVERDUE_STEP_FACTOR * expected_s,
-            _compute_retry_timeout(self.get_hang_duration(step)),
-        )
-        if self._running_s > timeout_s:
-            self._hung_s[step] = self._running_s
+            attempts.shared_s = max(attempts.shared_s + TIMEOUTS.tick_s, self._running_s)
+            if is_requested and self._running_s > restart_s:
+                self._restart_call(task, step)
+        elif is_requested:  # Another holder's call had hung, so the shared duration is no estimate.
+            if self._running_s > attempts.clock.get_timeout(restart_s):
+                if not attempts.shared_s:
+                    attempts.clock.record_expiry()
+                attempts.shared_s = 0.0
+                self._restart_call(task, step)
+        elif self._running_s > _compute_hang_timeout(attempts, step, last_compute_s):
+            attempts.clock.record_expiry()
+            attempts.hung_s = self._running_s
             self._interrupt_executor()
-        elif view.should_restart_call and step == view.head + 1 and self._running_s > restart_s:
-            if self._restarted_step < step:
-                self._restarted_step, self._restarted_calls = step, []
-            if not self._restarted_calls or self.hung_step == step or self._running_s > self._retry_timeout_s:
-                self._restart_call(task, view)
 
-    def _restart_call(self, task: Task, view: View) -> None:
+    def _restart_call(self, task: Task, step: int) -> None:
+        if self._restarted_step < step:
+            self._restarted_step, self._restarted_calls = step, []
         self._restarted_calls.append(_get_call_key(task))
         self.restarted_task, self.hung_step, self._idle_s = task, _NO_STEP, 0.0
-        self._retry_timeout_s = _compute_retry_timeout(self._running_s)
-        self._has_peer_hung = not view.is_step_slow
         self._interrupt_executor()
 
     def _evaluate_restart(self, restart_s: float, view: View) -> None:

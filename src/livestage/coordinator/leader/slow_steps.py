@@ -22,11 +22,16 @@ def is_step_slow(stage: StageWorkers, head: int, assignment: StageAssignment) ->
 
 
 def list_restarting_holders(
-    stage: StageWorkers, head: int, is_slow: bool, previous: tuple[str, ...]
-) -> tuple[str, ...]:
-    """Return one holder of a slow step, or all that are in a slow call once a restart has ended one."""
+    stage: StageWorkers, head: int, assignment: StageAssignment, previous: tuple[str, ...]
+) -> tuple[bool, tuple[str, ...]]:
+    """Return `View.is_step_slow`, and the holders that restart their calls.
+
+    That is one holder of a slow step, or all that are in a slow call once a restart has ended one.
+    """
     reports = {w.member.name: w.report for w in stage.holders if w.is_live and w.report}
     slow = tuple(name for name, report in reports.items() if report.slow_step == head + 1)
-    if slow and any(report.hung_step == head + 1 for report in reports.values()):
-        return slow
-    return (tuple(name for name in previous if name in slow) or slow[-1:]) if is_slow else ()
+    if not slow or any(report.hung_step == head + 1 for report in reports.values()):
+        return False, slow
+    if not is_step_slow(stage, head, assignment):
+        return False, ()
+    return True, tuple(name for name in previous if name in slow)[:1] or slow[-1:]

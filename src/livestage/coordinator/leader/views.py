@@ -16,7 +16,7 @@ from livestage.coordinator.leader.reachability import Reachability
 from livestage.coordinator.leader.replica_order import order_replicas
 from livestage.coordinator.leader.reruns import Reruns
 from livestage.coordinator.leader.revisions import Revisions
-from livestage.coordinator.leader.slow_steps import is_step_slow, list_restarting_holders
+from livestage.coordinator.leader.slow_steps import list_restarting_holders
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.leader.view_sender import OwnFields, ViewSender
@@ -160,7 +160,9 @@ class Views:
     def _create_stage_view(self, index: int, stage: StageWorkers, recent_head: int) -> _StageView:
         floor = self._state.progress.retention_floor
         previous = self._stages.get(index, _StageView())
-        is_slow = is_step_slow(stage, self._state.head, self._assignments.get_next_assignment(index))
+        is_slow, restarting_holders = list_restarting_holders(
+            stage, self._state.head, self._assignments.get_next_assignment(index), previous.restarting_holders
+        )
         peers = tuple(_create_peer(w, floor) for w in order_replicas(stage, recent_head) + stage.learners)
         tied_name = self._effectiveness.tied_holders.get(index) if not self._context.job.is_sharded else None
         return _StageView(
@@ -169,7 +171,7 @@ class Views:
             if tied_name
             else peers,
             is_slow,
-            list_restarting_holders(stage, self._state.head, is_slow, previous.restarting_holders),
+            restarting_holders,
             stage.is_short_of_holders(),
             self._migrations.is_step_deferred(index),
             tuple(filter(self._migrations.is_deferred, (worker.member.name for worker in stage.learners))),
