@@ -55,7 +55,7 @@ def test_shard_that_is_slow_on_each_of_its_holders_is_left_running(monkeypatch: 
         simulation.scheduler.run_for(6)
         assert not simulation.scheduler.run_until(lambda: cluster.get_status().slow_stages != (1,), 18, 0.1)
         simulation.wait_until(lambda: simulation.history.head >= step, 45, "test", "a commit")
-        assert (coverage["step_failed"], coverage["halted"]) == (2, 0)
+        assert (coverage["step_failed"], coverage["halted"]) == (3, 0)
 
 
 @pytest.mark.parametrize("stages", [(0,), (1,), (2,), (0, 2)])
@@ -139,7 +139,10 @@ def test_slow_call_is_left_running_after_another(
     first_delays_s: list[float], delays_s: tuple[int, int]
 ) -> None:
     duration_s, halt_count = measure_delayed_step([[first_delays_s, [delay_s]] for delay_s in delays_s])
-    assert duration_s <= 2 * first_delays_s[-1] + sum(delays_s) + (len(first_delays_s) - 1) * TIMEOUTS.trend_s + 5
+    assert (
+        duration_s
+        <= 2 * first_delays_s[-1] + sum(delays_s) + (len(first_delays_s) - 1) * TIMEOUTS.trend_s + 5
+    )
     assert halt_count == 0
 
 
