@@ -85,6 +85,8 @@ class _StatusCollector(Collector):
 def _collect_validation_metrics(results: Sequence[ValidationResult]) -> Iterator[Metric]:
     steps = {result.name: result.step for result in results}
     yield _create_labelled_gauge("validation_step", "The step of the latest validation.", "name", steps)
+    times = {result.name: result.unix_time for result in results}
+    yield _create_labelled_gauge("validation_timestamp_seconds", "When it ended.", "name", times)
     losses = {result.name: math.nan if result.loss is None else result.loss for result in results}
     yield _create_labelled_gauge("validation_loss", "Loss of the latest validation.", "name", losses)
     family = GaugeMetricFamily(
@@ -140,6 +142,9 @@ def _collect_storage_metrics(status: ClusterStatus) -> Iterator[Metric]:
     live = [coordinator for coordinator in status.coordinators if coordinator.is_live]
     steps = {item.name: item.find_newest_snapshot(status.rollbacks) for item in live}
     yield _create_labelled_gauge("snapshot_step", "The newest usable snapshot, or 0.", "coordinator", steps)
+    age_s = None if status.backup_time is None else status.unix_time - status.backup_time
+    yield _create_gauge("backup_age_seconds", "Of the newest verified backup.", age_s)
+    yield _create_gauge("backup_step", "The last step in the newest verified backup.", status.backup_step)
     for field, name, description in (
         ("free_bytes", "disk_free_bytes", "Free space for the data directory."),
         ("time_to_full_s", "disk_full_seconds", "Until the log fills the disk, at its recent rate."),
