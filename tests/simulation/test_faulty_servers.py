@@ -72,7 +72,7 @@ def test_batch_that_hangs_the_model_is_reported_and_yields_to_a_skip() -> None:
         simulation.scheduler.run_until(lambda: set_hanging(True), 40, 0.01)
         status = cluster.get_status()
         assert (status.halt, status.slow_stages, status.severity.is_healthy) == (None, (0,), False)
-        assert simulation.scheduler.coverage["executor_interrupted"] == 1
+        assert simulation.scheduler.coverage["executor_interrupted"] == 4  # One holder, every 10 s.
         simulation.require_export()
         set_hanging(False)
         simulation.apply_control(ControlKind.SKIP_STEP, status.head + 1)
