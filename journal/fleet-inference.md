@@ -46,6 +46,31 @@ and the idle process got 7% of one. That run is therefore no clean comparison. N
 The int8 products need 7 s of a core, and 44 s is about what a share of 15% gives. So the share sets the time, not the routing or the kernels.
 **Not measured:** full size, links with delay, overlapped steps, and holders with four threads, where a preempted thread delays the other three.
 
+## Two computations of each batch
+
+The tables above are for one holder of each stage, so a server that miscomputed returned a wrong result unnoticed. Now a stage's result counts once as many
+servers as a training step needs have reported the same digests of its input and its output.
+
+| Option | Outcome |
+|---|---|
+| Run the whole pipeline twice, and compare the results | Not built. The two routes must share no server in any stage, and a difference names no culprit |
+| Repeat a sample of the batches | Not built. It finds a server that is often wrong, but not a flipped bit |
+| Compare only the outputs | Not enough. Both holders can fetch the same activations, which their sender damaged after its digest |
+| Compare inputs and outputs at each hop | Chosen. A third server decides a difference, and the two copies of the activations also survive a crash |
+
+A batch that has one result occupies capacity while it needs a second. If that call waited behind new batches, which wait for this capacity, the stage would deadlock. So only
+a batch's first calls queue. In virtual time, 300 seeds with 2% loss and crashes passed, and 300 more with a miscomputing holder in every stage.
+
+The cost, alternately, with one stage, three one-core holders and 3,750 series in int8. The host's load average was 40 to 60, and the step alone took 1.1 to 1.8 s, so a loss can come out negative.
+
+| Servers for each batch | Refresh | Training lost |
+|---|---|---|
+| 1 | 52.5, 74.5, 39.3 s | 6.1, -10.9, 4.5 s |
+| 2 | 197.3, 80.5, 108.2 s | 16.9, -2.0, 16.1 s |
+
+The passes double, and so does the median. I did not find the cause of the 197 s. The target of 120 s now has no margin, while training loses at most 6% of the 15% that it may.
+The 14% share of a core sets the time, so a lower `INFERENCE_NICE_INCREMENT` is the next thing to measure. A stage with one live server no longer predicts, as it no longer trains.
+
 ## The same bits as the export
 
 The default is float32, also for a job that trains in int8, because an export does not say how it was trained. Boundaries stay float32: the link has room,
@@ -57,6 +82,8 @@ layers would have left frozen weights in float32 on the fleet, but not in a snap
 | Stock PyTorch in bfloat16, at its best batch size | 230, 168, 201 | |
 | A snapshot in float32 | 105, 103, 115 | 0.46, 0.61, 0.57 |
 | A snapshot with int8 | 339, 341, 421 | 1.48, 2.03, 2.09 |
+
+A later round on three cores gave 2.19, 2.04 and 1.78 with int8, and 0.55, 0.56 and 0.44 in float32.
 
 ## Reading 17 million rows
 
@@ -72,6 +99,10 @@ other three. An earlier round of the old version took 96, 84 and 158 s. I profil
 **The target of 1 GB is met, and that of 30 s is missed.** In a run of 79 s by time, imports took 3 s, the schema's proposal 7, reading 46, and series, model and output 23.
 The reader's thread alone used 37 s of CPU, mostly in eight regular expressions for each row, in splitting cells, and in a digest of each row in Python.
 Each series then costs 0.3 to 0.8 ms of small NumPy calls under the GIL. Reaching 30 s needs several blocks parsed at once, and the series' checks vectorized.
+
+A later run by time took 56 s on three cores, and 981 MB. Its threads' stacks were sampled in another of 56 s. Imports took 2 s and the proposal 5. Reading took 31 s, and waited for the one thread that scans:
+12 s in regular expressions, 5 in digests and 4 in splitting. Series, model and output took 18 s, of which the model had 6. Normalizing the batches seemed to take 10,
+probably in waits for the GIL, which the thread that builds the series holds. Without any regular expression, 44 s would remain.
 
 | Change | Its own effect |
 |---|---|

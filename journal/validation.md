@@ -2,7 +2,7 @@
 
 **Problem.** A point of a validation curve needed an export: 8 GB of weights for the reference job, and a machine that holds them.
 
-[Forecasts from the running fleet](fleet-inference.md) later replaced the relay, the single holder and the idle priority.
+[Forecasts from the running fleet](fleet-inference.md) later replaced the relay, the single holder and the idle priority. [Live accuracy](live-accuracy.md) describes `--follow`.
 
 | Option | Outcome |
 |---|---|
