@@ -4,12 +4,15 @@ import codecs
 import csv
 import io
 import itertools
+import re
+import urllib.parse
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import IO, Any
 
 import msgspec
 
 from livestage.feed.csv_reader.records import MAX_RECORD_CHARACTERS
+from livestage.feed.files.names import list_partition_directories
 
 BLOCK_ROW_COUNT = 4096
 HEADER_BYTES = 1 << 20
@@ -67,10 +70,35 @@ def encode_records(header: Sequence[str], records: Iterable[Record]) -> bytes:
     return encode_rows(itertools.chain([header], (map(record.get, header) for record in records)))
 
 
-def iterate_json_blocks(file: IO[bytes]) -> Iterator[bytes]:
+def count_lines(data: bytes, row_count: int) -> int:
+    """Return those of the first `row_count` rows that were encoded."""
+    rows = re.finditer(rb'(?:[^"\n]++|"[^"]*+")*+\n', data)
+    return sum(row[0].count(b"\n") for row in itertools.islice(rows, row_count))
+
+
+def parse_partition_keys(file_name: str) -> Record:
+    """The values stay text, so that `cell=007` keeps its zeros."""
+    if not (directories := list_partition_directories(file_name)):
+        return {}
+    import pyarrow as pa
+    import pyarrow.dataset
+
+    names = dict.fromkeys(urllib.parse.unquote(item.partition("=")[0]) for item in directories)
+    partitioning = pyarrow.dataset.HivePartitioning(pa.schema(dict.fromkeys(names, pa.string())))
+    try:
+        return names | dict(
+            pyarrow.dataset.get_partition_keys(partitioning.parse("/".join([*directories, ""])))
+        )
+    except pa.ArrowException as error:
+        raise RecordError(f"the names of its directories: {error}") from error
+
+
+def iterate_json_blocks(file: IO[bytes], keys: Record) -> Iterator[bytes]:
     """Yield a header, and a row for each line. The rows before an invalid line precede its error."""
     header: tuple[str, ...] = ()
     for records in _iterate_json_records(file):
+        if keys:
+            records = [record and {**keys, **record} for record in records]
         if not header:
             header = list_field_names(records)
             yield encode_rows([header] if header else [])
@@ -102,7 +130,8 @@ def _iterate_json_records(file: IO[bytes]) -> Iterator[list[Record]]:
     yield records
 
 
-def iterate_parquet_blocks(file: IO[bytes]) -> Iterator[bytes]:
+def iterate_parquet_blocks(file: IO[bytes], keys: Record) -> Iterator[bytes]:
+    """`keys` are further columns, unless the file has them."""
     import pyarrow as pa
     import pyarrow.csv
     import pyarrow.parquet
@@ -110,6 +139,14 @@ def iterate_parquet_blocks(file: IO[bytes]) -> Iterator[bytes]:
     def convert_column(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
         if pa.types.is_timestamp(column.type) and column.type.tz:
             return column.cast(pa.timestamp(column.type.unit, "UTC"))
+        if (
+            pa.types.is_binary(column.type)
+            or pa.types.is_large_binary(column.type)
+            or pa.types.is_fixed_size_binary(column.type)
+        ):
+            return pa.array(
+                [v and v.decode(errors="backslashreplace") for v in column.to_pylist()], pa.string()
+            )
         if pa.types.is_nested(column.type):
             values = column.to_pylist()
             return pa.array(
@@ -133,6 +170,8 @@ def iterate_parquet_blocks(file: IO[bytes]) -> Iterator[bytes]:
             while any(pa.types.is_struct(field.type) for field in table.schema):
                 table = table.flatten()
             table = pa.table(list(map(convert_column, table.columns)), table.column_names)
+            for name in (name for name in keys if name not in table.column_names):
+                table = table.append_column(name, pa.repeat(pa.scalar(keys[name], pa.string()), len(table)))
             try:
                 text = encode_table(table, "none")  # Text without quotes is read several times as fast.
             except pa.ArrowInvalid:
