@@ -22,7 +22,13 @@ The plan was one kind of step for a rollback, a [restore](backups.md) and a spli
 It is a successor's: a full-state export, from which each new stage takes its tensors by name. That code already handled tied weights, optimizer groups and attributes, and a replay calls it too.
 The command converts once before the pause, so an error in the model costs no pause, and the workers' trial has started their templates.
 
-RESULTS
+`python -m benchmarks.new_split` ran once, with 4.5 GB of state. Six workers and the command shared four cores of an overloaded host, without link limits.
+
+| Stages | A new stage | Pause | Whole command |
+|---|---|---|---|
+| 2 to 3 | 1.49 GB | 43.7 s | 124 s |
+| 3 to 2 | 2.23 GB | 59.6 s | 131 s |
+| 2 to 3 | 1.49 GB | 51.6 s | 127 s |
 
 **What stands in the way.** The state passes through the command's host, once in and twice out. For 24 stages of 1.5 GB that is 87 s on a 10 Gbps link alone, which was computed and not measured.
 Workers would have to convert, each reading its tensors from the old stages' holders. That gives up the rule that a worker reads only its own stage, and a 1 Gbps link needs 12 s for each pass of one stage.
@@ -31,4 +37,4 @@ Workers would have to convert, each reading its tensors from the old stages' hol
 
 - An executor's template ends with the thread that started it. The first converter started it in a pool's thread, and lost it between the two conversions.
 - Message bounds clamped the 62-bit attempt ID in a worker's report, so no image ever counted as synced.
-- A worker compared `max_disk_mb` only with the first manifest, and so accepted larger stages that it could not keep.
+- A worker compared `max_disk_mb` only with the first manifest, so nothing refused a split into larger stages.
