@@ -58,10 +58,13 @@ def create_step():
 
 
 def run_tasks(directory, executor, tasks, on_result=lambda count: None):
-    """Return each task's result or error, and the times of its call."""
-    results, call_times = [], {}
+    """Return each task's result or error, and the times of its call. `on_result` can return more tasks."""
+    results, call_times, submitted = [], {}, []
 
-    def create_queued_task(index, task):
+    def submit_task(queue, task):
+        index = len(submitted)
+        submitted.append(task)
+
         def run_task(times):
             call_times[index] = times
             return None if task.is_cancelled else task.run(executor)
@@ -69,20 +72,22 @@ def run_tasks(directory, executor, tasks, on_result=lambda count: None):
         def record_result(result):
             assert len(results) == index
             results.append(result)
-            on_result(len(results))
+            for new_task in on_result(len(results)) or ():
+                submit_task(queue, new_task)
 
-        return QueuedTask(
-            executor, task.describe_call(), lambda: task.is_cancelled, run_task, record_result, record_result
+        flags = (lambda: task.is_cancelled, lambda: task.is_preempted)
+        queue.submit(
+            QueuedTask(executor, task.describe_call(), *flags, run_task, record_result, record_result)
         )
 
     async def run_queue():
         with contextlib.closing(Fleet(directory)) as fleet:
             node = fleet.add_node("worker", host=None)
             queue = call_queue.CallQueue(node)
-            for index, task in enumerate(tasks):
-                queue.submit(create_queued_task(index, task))
+            for task in tasks:
+                submit_task(queue, task)
             assert not queue.executor_idle.is_set()
-            await wait_until(lambda: node.failures or len(results) == len(tasks))
+            await wait_until(lambda: node.failures or len(results) == len(submitted))
             assert node.failures == [] and queue.executor_idle.is_set()
 
     directory.mkdir()
@@ -109,6 +114,22 @@ def test_executor_continues_while_the_event_loop_is_busy(tmp_path, executor):
 
     _, call_times = run_tasks(tmp_path / "run", executor, create_forward_tasks(), block_loop)
     assert call_times[SLOT_COUNT].end_time < resume_times[0] < call_times[SLOT_COUNT + 1].end_time
+
+
+def test_preempted_calls_are_skipped_unless_they_have_started(tmp_path, executor):
+    """The fourth call is running, the fifth was sent, and the others wait for a slot."""
+    tasks, expected = create_forward_tasks(Fault.BUSY_SECOND), create_step()[1][: 1 + MICROBATCH_COUNT]
+
+    def preempt_calls(count):
+        if count != 3:
+            return []
+        time.sleep(0.3)
+        for task in tasks[3:]:
+            task.is_preempted = True
+        return create_forward_tasks()[4:]
+
+    results, _ = run_tasks(tmp_path / "run", executor, tasks, preempt_calls)
+    assert results == expected[:4] + [None] * len(expected[4:]) + expected[4:]
 
 
 @pytest.mark.parametrize(

@@ -148,6 +148,13 @@ MUTATIONS = {
         lambda: test_event_while_two_steps_run_keeps_every_promise("rollback"),
         "while a step is in progress",
     ),
+    "no_call_overtakes_a_preempted_one": (
+        Substitution(
+            Stepper._start_shard_calls, "if any(call.is_preempted for call in queued):", "if False:"
+        ),
+        lambda: measure_period(OVERLAPPED),
+        "out of order",
+    ),
     "sums_load_after_the_parent": (
         Substitution(ShardWork._take_sum_call, "has_parent and ", ""),
         lambda: test_event_while_two_steps_run_keeps_every_promise("leader_crash"),

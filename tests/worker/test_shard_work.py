@@ -50,8 +50,8 @@ def test_last_holder_computes_pieces_ahead_of_sums_and_before_all_loads() -> Non
     for index in work.work.slices:
         work.add_part((1, index), b"")
     while True:
-        while len(tasks) < 3 and (task := work.take_call(has_parent=True)):
-            tasks.append(task)
+        while len(tasks) < 3 and (new_tasks := work.take_calls(has_parent=True)):
+            tasks += new_tasks
         if not tasks:
             break
         task = tasks.popleft()

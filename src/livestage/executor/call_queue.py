@@ -13,7 +13,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from livestage.executor.channel import SLOT_COUNT
 from livestage.executor.handle import ExecutorProcess, ProcessExecutor
@@ -25,6 +25,12 @@ MAX_PAYLOAD_BYTES = 8 << 20
 """Copying more would delay the event loop for milliseconds."""
 
 
+class _SentTask(NamedTuple):
+    task: QueuedTask
+    send_time: float
+    slot: int
+
+
 class CallQueue:
     """Create and use it on the event loop's thread."""
 
@@ -34,7 +40,7 @@ class CallQueue:
         self._environment = environment
         self._loop = asyncio.get_running_loop()
         self._waiting: deque[QueuedTask] = deque()
-        self._sent: deque[tuple[QueuedTask, float]] = deque()
+        self._sent: deque[_SentTask] = deque()
         self._process: ExecutorProcess | None = None
         """The process whose channel the event loop reads. It is `None` while the lane has a task."""
         self._lane_task_count = 0
@@ -46,7 +52,12 @@ class CallQueue:
     def submit(self, task: QueuedTask) -> None:
         self.executor_idle.clear()
         self._waiting.append(task)
+        self._preempt_calls()
         self._start_tasks()
+
+    def _preempt_calls(self) -> None:
+        if self._process is not None:
+            self._process.set_preempted_slots(item.slot for item in self._sent if item.task.is_preempted())
 
     def _start_tasks(self) -> None:
         if not (self._waiting or self._sent or self._lane_task_count):
@@ -58,26 +69,28 @@ class CallQueue:
                 if self._lane_task_count:
                     return
                 process = executor.get_running_process() if isinstance(executor, ProcessExecutor) else None
-                if process is not None and not task.is_cancelled():
+                if process is not None and not (task.is_cancelled() or task.is_preempted()):
                     self._set_process(process)
                     send_time = time.monotonic()
                     with contextlib.suppress(OSError):  # No memory for the slot. The task reports that.
-                        process.send_request(
+                        slot = process.send_request(
                             call.method, call.payloads, index=call.argument, step=call.step, shard=call.shard
                         )
-                        self._sent.append((self._waiting.popleft(), send_time))
+                        self._sent.append(_SentTask(self._waiting.popleft(), send_time, slot))
                         continue
             if self._sent:
                 return
-            self._submit_to_lane(self._waiting.popleft())
+            self._submit_to_lane(self._waiting.popleft(), task.is_preempted())
 
-    def _submit_to_lane(self, task: QueuedTask) -> None:
+    def _submit_to_lane(self, task: QueuedTask, is_skipped: bool = False) -> None:
         self._set_process(None)
         self._lane_task_count += 1
         on_success, on_error = (
             partial(self._finish_lane_task, item) for item in (task.on_success, task.on_error)
         )
-        self._environment.submit(Lane.COMPUTE, partial(task.run, None), on_success, on_error)
+        self._environment.submit(
+            Lane.COMPUTE, lambda: None if is_skipped else task.run(None), on_success, on_error
+        )
 
     def _finish_lane_task(self, callback: Callable[[Any], None], result: object) -> None:
         self._lane_task_count -= 1
@@ -98,16 +111,15 @@ class CallQueue:
         if (reply := process.receive_early_reply()) is None:
             self._set_process(None)
             while self._sent:  # Describing the exit blocks.
-                self._submit_to_lane(self._sent.popleft()[0])
+                self._submit_to_lane(self._sent.popleft().task)
         else:
-            task, send_time = self._sent.popleft()
+            task, send_time, _ = self._sent.popleft()
+            self._preempt_calls()
             start_time, self._last_end_time = max(send_time, self._last_end_time), reply.end_time
             completion: tuple[Callable[[Any], None], object]
             try:
-                completion = (
-                    task.on_success,
-                    task.run(CallTimes(start_time, reply.end_time, reply.start_time - start_time)),
-                )
+                times = CallTimes(start_time, reply.end_time, reply.start_time - start_time)
+                completion = task.on_success, None if reply.is_preempted else task.run(times)
             except Exception as error:
                 completion = task.on_error, error
             process.discard_early_reply()

@@ -3,6 +3,8 @@
 A request and its reply take turns in one *slot* of shared memory. The sender writes a payload and a message
 to it, and then sends their sizes as one packet. When the executor has exited, its template sends a last
 packet with the exit code.
+
+The memory's first byte has a bit for each slot, which the worker sets to preempt that slot's request.
 """
 
 import array
@@ -13,7 +15,7 @@ import select
 import socket
 import struct
 import weakref
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from livestage.protocol.digests import Buffer
@@ -76,6 +78,15 @@ class Channel:
         self._connection = connection
         self._buffer_descriptor = buffer_descriptor
         self._buffers = [memoryview(b"")] * SLOT_COUNT
+        os.posix_fallocate(buffer_descriptor, 0, 1)
+        self._preempted_slots = mmap.mmap(buffer_descriptor, 1)
+
+    def set_preempted_slots(self, slots: Iterable[int]) -> None:
+        """It is one store, so the other end sees all of them or none."""
+        self._preempted_slots[0] = sum(1 << slot for slot in slots)
+
+    def is_preempted(self, slot: int) -> bool:
+        return bool(self._preempted_slots[0] >> slot & 1)
 
     def send(self, slot: int, message: bytes, payloads: Sequence[Buffer], descriptors: Sequence[int]) -> None:
         """Send the concatenation of `payloads`. If the other end is closed, a later `receive` raises."""

@@ -5,7 +5,7 @@ import select
 import signal
 import time
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import msgspec
@@ -223,8 +223,8 @@ class ExecutorProcess:
 
     def send_request(
         self, method: Method, payloads: Sequence[Buffer], descriptors: tuple[int, ...] = (), **arguments: Any
-    ) -> None:
-        """At most `SLOT_COUNT` requests may be without a reply."""
+    ) -> int:
+        """Return the request's slot. At most `SLOT_COUNT` requests may be without a reply."""
         released_ids = [image_id for image_id, memory in self._shared_images.items() if memory() is None]
         for image_id in released_ids:
             del self._shared_images[image_id]
@@ -235,7 +235,11 @@ class ExecutorProcess:
         )
         self._request_id += 1
         self._channel.send(self._free_slots[-1], msgspec.msgpack.encode(request), payloads, descriptors)
-        self._free_slots.pop()
+        return self._free_slots.pop()
+
+    def set_preempted_slots(self, slots: Iterable[int]) -> None:
+        """The executor skips their requests unless it has started them. Remove a slot after its reply."""
+        self._channel.set_preempted_slots(slots)
 
     def receive_early_reply(self) -> Reply | None:
         """Receive the reply to the oldest `send_request`, which the next `call_method` returns at once.

@@ -80,3 +80,5 @@ class Reply(Struct, frozen=True, array_like=True):
     start_time: float = 0.0
     end_time: float = 0.0
     """With `start_time`, when the executor ran the call, on the monotonic clock."""
+    is_preempted: bool = False
+    """The call did not run."""

@@ -62,7 +62,7 @@ def run_executor(
     with contextlib.suppress(ChannelClosedError):
         while True:
             envelope, start_time = channel.receive(), time.monotonic()
-            reply, payload, descriptors = server.handle_request(envelope)
+            reply, payload, descriptors = server.handle_request(envelope, channel.is_preempted(envelope.slot))
             reply = msgspec.structs.replace(reply, start_time=start_time, end_time=time.monotonic())
             channel.send(envelope.slot, msgspec.msgpack.encode(reply), [payload], descriptors)
 
@@ -82,7 +82,7 @@ class _StageServer:
     def _executor(self) -> TorchStageExecutor:
         return create_stage_executor(self._manifest, self._stage, self._is_replaying, self._pool)
 
-    def handle_request(self, envelope: Envelope) -> _Response:
+    def handle_request(self, envelope: Envelope, is_preempted: bool) -> _Response:
         if self._refusal is not None:
             for descriptor in envelope.descriptors:
                 os.close(descriptor)
@@ -91,6 +91,8 @@ class _StageServer:
         for image_id in request.released_image_ids:
             self._images.pop(image_id, None)
         self._pool.external_image_count = request.external_image_count
+        if is_preempted:
+            return Reply(is_preempted=True), b"", []
         try:
             reply, payload, descriptors = self._call_method(request, envelope)
             if len(payload) > frames.MAX_PAYLOAD_BYTES:  # No peer could receive it, so the step must fail.

@@ -101,6 +101,8 @@ class QueuedTask(NamedTuple):
     call: ExecutorCall | None
     """The only call that `run` makes, if it may be sent to the executor before `run` starts."""
     is_cancelled: Callable[[], bool]
+    is_preempted: Callable[[], bool]
+    """Checked at each later submission. If the task has not started, `on_success` gets `None` instead."""
     run: Callable[[CallTimes | None], object]
     """Receives the times of `call`, if the executor has already run it."""
     on_success: Callable[[Any], None]

@@ -39,6 +39,11 @@ class ComputeTask(Task):
     lane = Lane.COMPUTE
     selection: tuple[int, int | None] | None = None
     """The arguments of the `select_shard` that precedes `run`, if several steps or shards can be open."""
+    is_preempted = False
+    """Set by the protocol thread. Unless the task has started, it is skipped with the result `PREEMPTED`.
+
+    If one is skipped, so is every later one that was preempted in the same event.
+    """
 
     @abc.abstractmethod
     def run(self, executor: StageExecutor) -> object: ...
@@ -70,6 +75,9 @@ class DeleteFiles(DiskTask):
 class MessageReceived(NamedTuple):
     sender: str
     message: Message
+
+
+PREEMPTED = object()
 
 
 class TaskFinished(NamedTuple):

@@ -154,13 +154,14 @@ class Worker:
         environment = self._environment
         trace_event = self._trace.create_task_event(task, environment.get_time())
         run_task = partial(_run_compute_task, task, executor, trace_event, environment.get_time)
-        callbacks = partial(self._handle_result, trace_event), partial(self._handle_error, task)
+        callbacks = partial(self._handle_result, task, trace_event), partial(self._handle_error, task)
         if self._queue_task is None:
-            environment.submit(task.lane, partial(run_task, None), *callbacks)
+            environment.submit(task.lane, lambda: None if task.is_preempted else run_task(None), *callbacks)
         else:
             if (call := task.describe_call()) is not None and task.selection is not None:
                 call = call._replace(step=task.selection[0], shard=task.selection[1])
-            self._queue_task(QueuedTask(executor, call, lambda: task.is_cancelled, run_task, *callbacks))
+            flags = (lambda: task.is_cancelled, lambda: task.is_preempted)
+            self._queue_task(QueuedTask(executor, call, *flags, run_task, *callbacks))
 
     def _submit_disk_task(self, task: DiskTask) -> None:
         file_system = self._background_file_system if task.is_background else self._file_system
@@ -170,12 +171,13 @@ class Worker:
         environment = self._environment
         trace_event = self._trace.create_task_event(task, environment.get_time())
         run_task = partial(_run_task, task, function, trace_event, environment.get_time)
-        handle_result = partial(self._handle_result, trace_event)
+        handle_result = partial(self._handle_result, task, trace_event)
         environment.submit(task.lane, run_task, handle_result, partial(self._handle_error, task))
 
-    def _handle_result(self, trace_event: TraceEvent, event: TaskFinished) -> None:
-        self._trace.record_task(trace_event)
-        self.handle_event(event)
+    def _handle_result(self, task: Task, trace_event: TraceEvent, event: TaskFinished | None) -> None:
+        if event is not None:
+            self._trace.record_task(trace_event)
+        self.handle_event(event or TaskFinished(task, actions.PREEMPTED, 0.0))
 
     def _handle_error(self, task: Task, error: Exception) -> None:
         # The calls that were queued behind a failed one are out of order, and have been cancelled by now.

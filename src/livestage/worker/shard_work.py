@@ -14,10 +14,11 @@ from livestage.protocol.digests import DIGEST_SIZE, Buffer
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.messages import SUM_SHARD, GradientPart
 from livestage.protocol.records import REDUCTION_SIZE, Reduction
+from livestage.protocol.schedule import get_shard_microbatches
 from livestage.protocol.shards import ShardResult, SumResult, join_output_digests
 from livestage.protocol.streams import PayloadStream
 from livestage.worker import step_tasks
-from livestage.worker.actions import TaskFinished
+from livestage.worker.actions import PREEMPTED, TaskFinished
 from livestage.worker.context import StageContext
 from livestage.worker.pass_run import PassRun
 from livestage.worker.step_outputs import StepOutputs, StreamPair
@@ -63,6 +64,7 @@ class ShardWork:
         self._started_slices: set[int] = set()
         self._unloaded_slices: list[int] = []
         self._loaded_count = 0
+        self._preempted_calls: list[StepTask] = []
         self.add_sums(sums)
 
     @property
@@ -78,6 +80,13 @@ class ShardWork:
         """Whether a forward pass has yet to start."""
         shards = map(self._shards.get, self.work.shards)
         return not all(shard and shard.passes.has_started_forward for shard in shards)
+
+    @property
+    def is_standing_in(self) -> bool:
+        """Whether it has much more than the largest shard. Two shards of half the size do not count."""
+        spec = self._outputs.spec
+        sizes = [len(get_shard_microbatches(spec, shard)) for shard in range(spec.shard_count)]
+        return sum(sizes[shard] for shard in self.work.shards) > 1.5 * max(sizes)
 
     @property
     def is_finished(self) -> bool:
@@ -116,6 +125,7 @@ class ShardWork:
     def forget_started_calls(self) -> None:
         """The executor has left the step, and begins it again."""
         self._open_shards, self._started_slices = set(), set(self.sum_results)
+        self._preempted_calls.clear()
         for shard in self._shards.values():
             shard.passes.started_count = shard.started_piece_count = 0
 
@@ -123,7 +133,12 @@ class ShardWork:
         """With an update delay, forward passes come first, since they are furthest from the commit."""
         return self._take_shard_call(is_forward_only=True) if self._outputs.has_update_delay else None
 
-    def take_call(self, has_parent: bool) -> StepTask | None:
+    def take_calls(self, has_parent: bool) -> list[StepTask]:
+        """Return all preempted calls, which so keep their order, or else at most one new call."""
+        calls, self._preempted_calls = self._preempted_calls, []
+        return calls or ([call] if (call := self._take_new_call(has_parent)) else [])
+
+    def _take_new_call(self, has_parent: bool) -> StepTask | None:
         """Return the most urgent call whose inputs have arrived. Loading a sum needs the parent version."""
         return (
             self._take_sum_call(self._count_started_pieces(), has_parent)
@@ -133,6 +148,9 @@ class ShardWork:
 
     def handle_task(self, event: TaskFinished) -> None:
         match event.task:
+            case StepTask() as call if event.result is PREEMPTED:
+                call.is_preempted = False
+                self._preempted_calls.append(call)
             case step_tasks.RunPass(shard) as task:
                 self._shards[shard].passes.finish_pass(task, event.result)
             case step_tasks.ComputePiece(shard, slice_index):

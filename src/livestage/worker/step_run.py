@@ -15,7 +15,7 @@ from livestage.protocol.records import REDUCTION_SIZE, Reduction, StageCommit, S
 from livestage.protocol.releases import Release, select_release
 from livestage.protocol.state import StateImage
 from livestage.storage.step_records import StepRecord
-from livestage.worker.actions import TaskFinished
+from livestage.worker.actions import PREEMPTED, TaskFinished
 from livestage.worker.context import StageContext
 from livestage.worker.pass_run import PassRun
 from livestage.worker.shard_work import ShardWork
@@ -122,7 +122,8 @@ class StepRun:
 
     def handle_task(self, event: TaskFinished) -> None:
         self.compute_s += event.duration_s
-        self._context.speed_meter.record_call(self.spec, event.task, event.duration_s)
+        if event.result is not PREEMPTED:
+            self._context.speed_meter.record_call(self.spec, event.task, event.duration_s)
         if self.shards is None or isinstance(event.task, BeginStep | LoadSum | ApplyUpdate):
             self.replay_s += event.duration_s
         match event.task:

@@ -17,6 +17,11 @@ class StepTask(ComputeTask):
     step = 0
     """Set when the task starts, if it belongs to a step."""
 
+    @property
+    def is_preemptible(self) -> bool:
+        """Whether a forward pass of another shard or step may run first, although it is queued later."""
+        return isinstance(self, ComputePiece | SumPieces | LoadSum)
+
     def get_open_shard(self) -> int | None:
         """Return the shard that the call continues."""
         return None
@@ -49,6 +54,10 @@ class RunPass(StepTask):
     direction: Direction
     microbatch: int
     payload: Buffer
+
+    @property
+    def is_preemptible(self) -> bool:
+        return self.direction is Direction.BACKWARD
 
     def get_open_shard(self) -> int:
         return self.stream

@@ -7,8 +7,8 @@ can run, but not apply, before that. Every failure has one remedy: discard the s
 the newest remaining image into the executor again.
 
 With an update delay, the step after `run` starts *early*. It runs its passes and exchanges its gradients, and
-becomes `run` once that is applied. Forward passes have priority, and otherwise the older step has. No result
-depends on this, so after a failure, steps run serially until the failed one has settled.
+becomes `run` once that is applied. Forward passes preempt queued calls, and otherwise the older step has
+priority. No result depends on this, so after a failure, steps run serially until the failed one settles.
 
 A holder that gets further work of a sharded step that it has applied *resumes* it: the executor returns
 to the parent version until the work is done or the step commits. The applied image and its vote stay valid.
@@ -16,9 +16,7 @@ to the parent version until the work is done or the step commits. The applied im
 
 import enum
 import math
-from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
 from typing import cast
 
 from livestage.protocol.digests import Buffer
@@ -43,7 +41,7 @@ from livestage.protocol.schedule import can_overlap
 from livestage.protocol.state import StageExecutor, StateImage
 from livestage.protocol.timeouts import TIMEOUTS, compute_backoff
 from livestage.storage.step_records import StepRecord
-from livestage.worker.actions import Task, TaskFinished
+from livestage.worker.actions import PREEMPTED, Task, TaskFinished
 from livestage.worker.context import StageContext
 from livestage.worker.shard_work import Work
 from livestage.worker.step_outputs import StepOutputs, StreamPair, create_streams
@@ -53,12 +51,8 @@ from livestage.worker.watchdog import Watchdog
 
 _MAX_QUEUED_CALLS = 3
 """Enough to keep the executor busy. A sum that other holders wait for queues behind no more than these."""
-_BOTTLENECK_UTILIZATION = 0.7
-"""While two steps overlap, a forward pass waits in each stage for the calls that are queued there.
-
-So until its last one, a holder queues one other call at a time, unless its executor is busy for more of the
-period than this, and must not wait for the event loop. See journal/overlapped-steps.md.
-"""
+_MAX_PREEMPTIBLE_CALLS = 2
+"""While forward passes arrive. Each preempted call is sent to the executor again."""
 
 
 class StepperPhase(enum.Enum):
@@ -109,9 +103,8 @@ class Stepper:
         self._stashed_inputs: dict[int, dict[int, StreamPair]] = {}
         """By step and stream, for steps that have not started."""
         self._is_resumed = False
-        self._queued_calls: set[Task] = set()
+        self._queued_calls: list[StepTask] = []
         """The unfinished calls of `ShardWork`."""
-        self._is_bottleneck = False
         self._failed_step = 0
         self._mismatches = (0, 0)
         """A committed step, and how often its committed inputs have given another result."""
@@ -303,7 +296,7 @@ class Stepper:
             self._roll_back(first_step=max(self.version, min(head, self.next_step - 1)) + 1)
 
     def handle_task(self, event: TaskFinished) -> None:
-        if not isinstance(event.result, Exception):
+        if not isinstance(event.result, Exception) and event.result is not PREEMPTED:
             self._reply_time = self._context.outbox.now
             self.watchdog.handle_result(event.task)
         if isinstance(event.task, _PingExecutor):
@@ -322,7 +315,7 @@ class Stepper:
                 self._is_idle_reload, self.failed_attempt_count = False, 0
             self.phase, self.has_loaded = StepperPhase.READY, True
         elif (run := self._find_task_run(event.task)) is not None:
-            self._queued_calls.discard(event.task)
+            self._queued_calls = [call for call in self._queued_calls if call is not event.task]
             run.handle_task(event)
             if run is self.run and run.phase is RunPhase.APPLIED:
                 self.applied, self.run, self.early_run, self.failure = run, self.early_run, None, None
@@ -333,7 +326,6 @@ class Stepper:
     def handle_tick(self, view: View) -> None:
         run = self._find_task_run(self._context.outbox.get_running_task(Lane.COMPUTE))
         self.watchdog.handle_tick(None if run is None else run.step, self.last_compute_s, view)
-        self._is_bottleneck = self.last_compute_s > _BOTTLENECK_UTILIZATION * view.step_period_s
         if view.pending or view.head > self.version:
             self._is_idle_reload = False
         self._start_due_load()
@@ -372,18 +364,27 @@ class Stepper:
         runs = [
             (run, run.shards) for run in self.active_runs if run.shards and run.phase is not RunPhase.APPLYING
         ]
+        queued = self._queued_calls
         for run, shards in runs:
-            self._queue_calls(run, shards.take_forward_call, _MAX_QUEUED_CALLS)
-            if len(shards.work.shards) > 1:
-                break  # It stands in for other holders, so the commit waits for this step's calls.
+            while sum(not call.is_preemptible for call in queued) < _MAX_QUEUED_CALLS and (
+                task := shards.take_forward_call()
+            ):
+                for call in queued:
+                    call.is_preempted = call.is_preemptible
+                self._queue_calls(run, [task])
+            if len(shards.work.shards) > 1 and shards.is_standing_in:
+                break  # The commit waits for this step's calls.
+        if any(call.is_preempted for call in queued):
+            return  # A shard's next call must not overtake one that is skipped.
         is_forward_due = self.early_run is not None and any(shards.awaits_forward for _, shards in runs)
-        limit = 1 + self._is_bottleneck if is_forward_due else _MAX_QUEUED_CALLS
+        limit = _MAX_PREEMPTIBLE_CALLS if is_forward_due else _MAX_QUEUED_CALLS
         for run, shards in runs:
-            self._queue_calls(run, partial(shards.take_call, has_parent=run is not self.early_run), limit)
+            while len(queued) < limit and (tasks := shards.take_calls(has_parent=run is not self.early_run)):
+                self._queue_calls(run, tasks)
 
-    def _queue_calls(self, run: StepRun, take_call: Callable[[], StepTask | None], limit: int) -> None:
-        while len(self._queued_calls) < limit and (task := take_call()) is not None:
-            self._queued_calls.add(task)
+    def _queue_calls(self, run: StepRun, tasks: list[StepTask]) -> None:
+        self._queued_calls += tasks
+        for task in tasks:
             run.start_task(task)
 
     def _use_inputs(self, run: StepRun) -> None:
