@@ -93,7 +93,7 @@ def main():
     parser.add_argument(
         "--cache-directory", type=Path, default=Path(tempfile.gettempdir()) / "livestage-hops"
     )
-    options = parser.parse_args(namespace=argparse.Namespace(stages=3, job=list(JOB.items())))
+    options = parser.parse_args(namespace=argparse.Namespace(stages=3, scale=0.0, job=list(JOB.items())))
     settings = WorkerSettings(core_count=options.cores)
     with (
         tempfile.TemporaryDirectory() as directory,
