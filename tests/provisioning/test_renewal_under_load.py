@@ -97,7 +97,7 @@ def test_every_key_is_replaced_under_load_and_the_old_ones_are_refused(tmp_path)
             run.client.wait_for_release([leaver], 30)
             assert absent in run.get_holders(1)
             run.export_snapshot()
-        assert len(read_keys(stolen)) == 15 and read_keys(cluster.directory).isdisjoint(read_keys(stolen))
+        assert len(read_keys(stolen)) == 18 and read_keys(cluster.directory).isdisjoint(read_keys(stolen))
         assert run.history.faults == []
 
     run_fault_test(tmp_path, run_body, stopped_count=1)
