@@ -13,6 +13,7 @@ START_UP_S = 14.0
 MAX_REPLAY_STEPS = 1000
 RECORD_BYTES_FACTOR = 2
 _OVERDUE_FACTOR = 1.4
+_USUAL_PIN_S = 30.0
 
 
 def estimate_first_step_s(job: JobConfig, shard_count: int, latency_s: float, shard_s: float) -> float:
@@ -60,7 +61,7 @@ class CheckpointSchedule:
 
         A pin postpones that, since each holds an image. So does catching up, which the write would slow.
         With `is_last_shared`, `version` is pinned and no later one fits in memory beside it. The checkpoint
-        is then written early, so that the pin has a whole interval before the next one is overdue.
+        is then written early, if it would otherwise interrupt the pin within an interval or `_USUAL_PIN_S`.
         `disk_bytes` is the limit of all step records.
         """
         context, counters = self._context, self._context.report.counters
@@ -80,8 +81,9 @@ class CheckpointSchedule:
             (counters.record_bytes - self._start_record_bytes) / max(1, byte_limit),
             step_count / MAX_REPLAY_STEPS,
         )
-        is_postponed = has_pins or not view.is_holder
-        return elapsed + is_last_shared >= (_OVERDUE_FACTOR if is_postponed else self._interval_scale)
+        pin_fraction = min(1.0, elapsed * _USUAL_PIN_S / (step_count * view.step_period_s))
+        limit = max(1.0, _OVERDUE_FACTOR - 1 + pin_fraction) if has_pins else self._interval_scale
+        return elapsed + is_last_shared * pin_fraction >= (limit if view.is_holder else _OVERDUE_FACTOR)
 
     def _estimate_first_step_s(self, job: JobConfig, view: View) -> float:
         """A holder that has computed no shard assumes that one takes a whole period."""

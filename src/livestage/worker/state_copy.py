@@ -35,6 +35,8 @@ from livestage.worker.report import FileKind
 MAX_ROUND_COUNT = 16
 _MAX_LAG_WITHOUT_ROUND = 2
 _MAX_DIRTY_FRACTION = 0.5
+_MAX_DISCARDED_FRACTION = 0.25
+"""The part of the state that a copy downloads again, to get a version with more sources."""
 
 
 class CopyPhase(enum.Enum):
@@ -95,6 +97,8 @@ class StateCopy:
         self._first_request_time = math.inf
         self._version_sources: list[str] = []
         """The peers whose last offer was `version`."""
+        self._other_versions: dict[str, int] = {}
+        """The last offers of the other peers, in this round."""
         self._deadline = math.inf
         """Of the comparison, or of the wait for a source of `version`."""
         self._are_records_missing = False
@@ -140,10 +144,17 @@ class StateCopy:
         elif header == self.partial.header and self._download is not None:
             self._deadline, self._needs_new_version = math.inf, False
             self._version_sources = list(dict.fromkeys([*self._version_sources, sender]))
+            self._other_versions.pop(sender, None)
             self._download.add_source(sender)
-        elif self._needs_new_version or self._should_switch_version(sender, view):
-            self._outbox.log_event("copy_switched_version", old_version=self.version, version=offer.version)
-            self._start_round(self.partial, header, [sender])
+        else:
+            self._version_sources = [name for name in self._version_sources if name != sender]
+            self._other_versions[sender] = offer.version
+            sources = [name for name, version in self._other_versions.items() if version == offer.version]
+            if self._needs_new_version or self._should_switch_version(len(sources), view):
+                self._outbox.log_event(
+                    "copy_switched_version", old_version=self.version, version=offer.version
+                )
+                self._start_round(self.partial, header, sources)
 
     def handle_task(self, event: TaskFinished) -> None:
         match event.task, event.result:
@@ -201,25 +212,39 @@ class StateCopy:
 
     def _request_pins(self, view: View) -> None:
         is_downloading = self.phase is CopyPhase.DOWNLOADING
-        interval_s = PIN_RENEWAL_INTERVAL_S if self.is_receiving else TIMEOUTS.retry_s
         # While no source reaches the head, any version from the floor on is a start from which steps can run.
         self._first_request_time = min(self._first_request_time, self._outbox.now)
         unanswered_s = self._outbox.now - self._first_request_time if self.partial is None else 0.0
         # The leader replaces an urgent learner without progress before a lagging survivor has the head.
         head_timeout_s = TIMEOUTS.lag_s if view.is_urgent else TIMEOUTS.demotion_s
         min_version = view.retention_floor if unanswered_s > head_timeout_s else view.head
-        request = PinRequest(
-            self._context.stage,
-            self.version if is_downloading and not self._needs_new_version else min_version,
-        )
+        if is_downloading and not self._needs_new_version:
+            min_version = self.version
         lacks_source = not self.is_receiving if is_downloading else self._are_records_missing
         surplus = [] if lacks_source or unanswered_s > TIMEOUTS.silence_s else find_surplus_sources(view)
         for name in view.get_copy_sources():
             if name in surplus and name not in self._request_times:
                 continue
-            if self._outbox.now - self._request_times.get(name, -math.inf) >= interval_s:
-                self._request_times[name] = self._outbox.now
-                self._outbox.send(name, request)
+            if not self.is_receiving:
+                self._request_pin(name, min_version, TIMEOUTS.retry_s)
+            elif name in self._version_sources:
+                self._request_pin(name, self.version, PIN_RENEWAL_INTERVAL_S)
+            elif view.head <= self.version or self._can_discard_chunks(view):
+                # The head is the one version on which the holders that lack `version` can agree.
+                version = view.head if name in self._other_versions else self.version
+                self._request_pin(name, version, TIMEOUTS.retry_s)
+            elif self._request_times.pop(name, None) is not None:
+                self._other_versions.pop(name, None)
+                self._outbox.send(name, PinRelease())
+
+    def _request_pin(self, name: str, min_version: int, interval_s: float) -> None:
+        if self._outbox.now - self._request_times.get(name, -math.inf) >= interval_s:
+            self._request_times[name] = self._outbox.now
+            self._outbox.send(name, PinRequest(self._context.stage, min_version))
+
+    def _can_discard_chunks(self, view: View) -> bool:
+        copied_fraction = 1 - self.get_remaining_bytes() / self._context.state_bytes
+        return copied_fraction < _MAX_DISCARDED_FRACTION and not (view.is_urgent or view.has_learner_priority)
 
     def _keep_progress(self, view: View) -> None:
         """A deferred copy keeps its version pinned, unless it has few chunks and the head has advanced."""
@@ -230,15 +255,15 @@ class StateCopy:
             self._needs_new_version, self._version_sources = True, []
             self._release_pins()
         for name in self._version_sources:
-            if self._outbox.now - self._request_times.get(name, -math.inf) >= PIN_RENEWAL_INTERVAL_S:
-                self._request_times[name] = self._outbox.now
-                self._outbox.send(name, PinRequest(self._context.stage, self.version))
+            self._request_pin(name, self.version, PIN_RENEWAL_INTERVAL_S)
 
-    def _should_switch_version(self, sender: str, view: View) -> bool:
-        """`sender` offers another version. A switch can repeat the copy, so it waits for a source."""
-        self._version_sources = [name for name in self._version_sources if name != sender]
+    def _should_switch_version(self, source_count: int, view: View) -> bool:
+        """`source_count` peers offer another version. A switch can repeat the copy, so it waits for a source.
+
+        A source that also trains gives a third of a link, so an early switch to more sources pays.
+        """
         if self.is_receiving:
-            return False
+            return source_count > len(self._version_sources) and self._can_discard_chunks(view)
         # A source on a congested link offers its pin again after its reads have timed out.
         can_return = not view.is_urgent and any(
             p.name in self._version_sources for p in view.get_other_members()
@@ -252,7 +277,7 @@ class StateCopy:
             self._download.cancel()
         partial.set_target(header)
         self.phase, self._version_sources, self._deadline = CopyPhase.DOWNLOADING, sources, math.inf
-        self._round_count, self._needs_new_version = self._round_count + 1, False
+        self._round_count, self._needs_new_version, self._other_versions = self._round_count + 1, False, {}
         dirty_chunks = partial.find_dirty_chunks(header.descriptor)
         self._outbox.log_event(
             "copy_round_started", version=header.version, round=self._round_count, chunks=len(dirty_chunks)
