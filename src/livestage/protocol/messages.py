@@ -506,6 +506,8 @@ class PinRequest(BulkMessage, frozen=True):
 
     stage: int
     min_version: int
+    is_optional: bool = False
+    """A source ignores the request if the pin would cost it a spill or a checkpoint."""
 
 
 class PinResponse(BulkMessage, frozen=True):

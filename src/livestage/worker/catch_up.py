@@ -26,7 +26,7 @@ from livestage.worker.context import StageContext
 from livestage.worker.record_store import get_retained_bytes
 from livestage.worker.report import FileKind
 from livestage.worker.routing import list_replicas
-from livestage.worker.state_copy import CopyPhase, StateCopy
+from livestage.worker.state_copy import CopyPhase, StateCopy, is_sharded
 
 MAX_COPY_COUNT = 2
 """Copies that end without the worker reaching the head. One can be due to a fault that has since ended."""
@@ -102,7 +102,7 @@ class CatchUp:
 
     def handle_view(self, view: View, is_new_assignment: bool) -> None:
         """Copies leave the leading holders alone, as long as each learner still has a source."""
-        holders = list_replicas(view.members)
+        holders = [] if is_sharded(view) else list_replicas(view.members)
         learner_count = sum(peer.is_responsive and not peer.is_holder for peer in view.members)
         reserved_count = min(QUORUM_SIZE, len(holders) - learner_count) if len(holders) > QUORUM_SIZE else 0
         self._reader.reserved_sources = holders[: max(0, reserved_count)]

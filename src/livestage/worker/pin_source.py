@@ -189,6 +189,15 @@ class PinSource:
         """Return whether `version` can stay in memory beside the pins. `None` is any unpinned version."""
         return len(self._list_held_versions() - {None} | {version}) <= self._max_extra_count
 
+    def can_share(self, min_version: int) -> bool:
+        return any(version >= min_version for version in self.get_pinned_versions())
+
+    def has_free_memory(self, peer: str) -> bool:
+        """Return whether a new pin of `peer`, which replaces its old one, needs no spill."""
+        versions = {version for name, version in self._server.get_leased_versions().items() if name != peer}
+        held_versions = versions & self._server.get_pinned_images().keys() | {self._spilling_version}
+        return len(held_versions - {None}) < self._max_extra_count
+
     def has_other_member_pin(self, version: int) -> bool:
         """Return whether a member's pin holds an image in memory other than that of `version`."""
         other_versions = self._server.get_pinned_images().keys() - {version}

@@ -97,6 +97,10 @@ class StageSession:
                 self._gradient_server.handle_message(sender, message, self.view, self.stepper.outputs)
             case messages.ReadRequest():
                 self._serve_range(sender, message)
+            case messages.PinRequest(is_optional=True) if not self._keeper.is_pin_free(
+                sender, message, self.view
+            ):
+                pass
             case messages.PinRequest() | messages.PinRelease():
                 if isinstance(message, messages.PinRelease) or self._has_state_access(sender):
                     self._keeper.pins.handle_message(sender, message, self.view)

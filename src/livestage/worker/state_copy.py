@@ -64,6 +64,11 @@ def is_chunk_round_faster(offer: PinResponse, version: int, dirty_bytes: int, by
     return offer.first_record_step > version + 1 or dirty_bytes / bytes_per_s < replay.work_s
 
 
+def is_sharded(view: View) -> bool:
+    """Commits then wait for nearly all holders, so a copy reads a small part from each."""
+    return view.head_commit is not None and view.head_commit.spec.is_sharded
+
+
 def find_surplus_sources(view: View) -> list[str]:
     """Return the first holders, which a copy does not ask for a pin while the others answer.
 
@@ -77,6 +82,10 @@ def find_surplus_sources(view: View) -> list[str]:
         missing_count -= not holders.pop().is_draining
     can_commit = sum(not peer.is_draining for peer in holders) >= QUORUM_SIZE
     return [peer.name for peer in holders] if can_commit else []
+
+
+def _is_awaited(view: View) -> bool:
+    return view.is_urgent or view.has_learner_priority
 
 
 class StateCopy:
@@ -222,29 +231,37 @@ class StateCopy:
             min_version = self.version
         lacks_source = not self.is_receiving if is_downloading else self._are_records_missing
         surplus = [] if lacks_source or unanswered_s > TIMEOUTS.silence_s else find_surplus_sources(view)
+        is_spread = is_sharded(view) and not _is_awaited(view) and self.phase is not CopyPhase.COMPARING
+        has_waited = self._outbox.now - self._first_request_time >= TIMEOUTS.retry_s
+        needs_sources = has_waited and (len(self.get_sources()) < QUORUM_SIZE)
         for name in view.get_copy_sources():
-            if name in surplus and name not in self._request_times:
+            if name in surplus and not is_spread and name not in self._request_times:
                 continue
-            if not self.is_receiving:
-                self._request_pin(name, min_version, TIMEOUTS.retry_s)
+            is_optional = is_spread and (name in surplus or not needs_sources)
+            if is_optional and self.partial is None:
+                # Replaying a few more steps is cheaper than the spills of another learner's version.
+                lag = min(self._context.manifest.config.max_lag_steps, min_version - view.revision_step)
+                self._request_pin(name, min_version - max(0, lag), TIMEOUTS.retry_s, is_optional)
+            elif not self.is_receiving:
+                self._request_pin(name, min_version, TIMEOUTS.retry_s, is_optional)
             elif name in self._version_sources:
                 self._request_pin(name, self.version, PIN_RENEWAL_INTERVAL_S)
             elif view.head <= self.version or self._can_discard_chunks(view):
                 # The head is the one version on which the holders that lack `version` can agree.
                 version = view.head if name in self._other_versions else self.version
-                self._request_pin(name, version, TIMEOUTS.retry_s)
+                self._request_pin(name, version, TIMEOUTS.retry_s, is_optional)
             elif self._request_times.pop(name, None) is not None:
                 self._other_versions.pop(name, None)
                 self._outbox.send(name, PinRelease())
 
-    def _request_pin(self, name: str, min_version: int, interval_s: float) -> None:
+    def _request_pin(self, name: str, min_version: int, interval_s: float, is_optional: bool = False) -> None:
         if self._outbox.now - self._request_times.get(name, -math.inf) >= interval_s:
             self._request_times[name] = self._outbox.now
-            self._outbox.send(name, PinRequest(self._context.stage, min_version))
+            self._outbox.send(name, PinRequest(self._context.stage, min_version, is_optional))
 
     def _can_discard_chunks(self, view: View) -> bool:
         copied_fraction = 1 - self.get_remaining_bytes() / self._context.state_bytes
-        return copied_fraction < _MAX_DISCARDED_FRACTION and not (view.is_urgent or view.has_learner_priority)
+        return copied_fraction < _MAX_DISCARDED_FRACTION and not _is_awaited(view)
 
     def _keep_progress(self, view: View) -> None:
         """A deferred copy keeps its version pinned, unless it has few chunks and the head has advanced."""

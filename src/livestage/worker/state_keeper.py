@@ -1,6 +1,6 @@
 """Keeps the settled state available: on disk as checkpoints, and to peers as pins. Both share memory."""
 
-from livestage.protocol.messages import NO_VERSION, View
+from livestage.protocol.messages import NO_VERSION, PinRequest, View
 from livestage.protocol.state import StateImage
 from livestage.storage.worker_disk import StageFiles
 from livestage.transfer.pins import ReplayCost
@@ -52,6 +52,14 @@ class StateKeeper:
                 version, image, ReplayCost(first_step, self.records.record_bytes, step_compute_s)
             )
 
+    def is_pin_free(self, peer: str, request: PinRequest, view: View) -> bool:
+        """Return whether the pin causes no spill, and neither starts nor cancels a checkpoint."""
+        return self.pins.can_share(request.min_version) or (
+            self.pins.has_free_memory(peer)
+            and self.checkpointer.writing_version is None
+            and not self._is_due(view, has_new_pin=True)
+        )
+
     def adopt_copy(self, version: int) -> None:
         """A copy is a synced checkpoint. It does not show that a step record, which may be larger, fits."""
         self.checkpointer.replace_checkpoints(version)
@@ -86,7 +94,7 @@ class StateKeeper:
             self._due_version = version
             checkpointer.start_write(version, self._image)
 
-    def _is_due(self, view: View) -> bool:
+    def _is_due(self, view: View, has_new_pin: bool = False) -> bool:
         versions, pins = self.checkpointer.versions, self.pins
         if not versions:
             return True
@@ -105,7 +113,7 @@ class StateKeeper:
             view,
             self._version,
             self._version - versions[0],
-            pins.has_leases,
-            is_last_shared,
+            pins.has_leases or has_new_pin,
+            is_last_shared or has_new_pin,
             self._record_byte_limit,
         )

@@ -13,7 +13,7 @@ from livestage.coordinator.leader.controls import count_step_shards
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
 from livestage.coordinator.leader.health import Health, has_reported_fault
 from livestage.coordinator.leader.layouts import Layouts
-from livestage.coordinator.leader.speeds import Speeds
+from livestage.coordinator.leader.speeds import Speeds, get_speed
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement import shard_layout
@@ -51,8 +51,16 @@ class _Candidates:
     """Among `indexes`, in a job whose layouts are chosen."""
     hosts: Hosts
     ranking: dict[str, HolderSpeed] = field(default_factory=dict, compare=False)
+    unmeasured: set[str] = field(default_factory=set, compare=False)
+    """A holder's first shard takes about twice as long, so it leads only if a layout needs it."""
     assignments: dict[tuple[int, int], StageAssignment] = field(default_factory=dict, compare=False)
     """By the step's shard count and parity."""
+
+    def list_leading_order(self, required_count: int, can_use_departing: bool = False) -> list[str]:
+        """Return the measured holders of `ranking`, and further ones up to `required_count`."""
+        names = [name for name in self.ranking if can_use_departing or name not in self.departing]
+        count = max(required_count, len(set(names) - self.unmeasured))
+        return sorted(names, key=self.unmeasured.__contains__)[:count]
 
 
 class Assignments:
@@ -105,17 +113,32 @@ class Assignments:
     def choose_layout(self) -> tuple[int, ...]:
         """Return the shard sizes that suit the holders which a step would get now."""
         self._renew_candidates()
-        stages = self._candidates.values()
+        shard_count = self.count_shards(self._state.head + self._context.job.pipeline_depth)
+        count = self._context.job.computations_per_shard * shard_count
         return self.layouts.choose_layout(
-            [[speed for name, speed in item.ranking.items() if name not in item.departing] for item in stages]
+            [[item.ranking[n] for n in item.list_leading_order(count)] for item in self._candidates.values()]
         )
 
     def find_needed_holders(self, stage: int) -> set[str]:
-        """Return the holders that have a shard in a listed step, unless the steps are blocked."""
+        """Return the holders that have a shard in a listed or an imminent step, unless steps are blocked."""
         if self._is_blocked:
             return set()
-        assignments = (stages[stage].current for stages in self._steps.values())
+        assignments = [stages[stage].current for stages in self._steps.values()]
+        assignments += (self._plan_assignment(stage, step) for step in self._list_imminent_steps())
         return {name for item in assignments for names in item.list_shard_holders() for name in names}
+
+    def estimate_departure_s(self) -> float:
+        """Return the time until the steps end in which a holder that departs now can have a shard."""
+        steps, period_s = self._list_imminent_steps(), min(self._clock.step_period_s, TIMEOUTS.demotion_s)
+        stored_s = (steps[-1] - self._state.head) * period_s if steps else 0.0
+        return max(2 * (self._clock.step_latency_s or 0.0), stored_s)
+
+    def _list_imminent_steps(self) -> range:
+        """Return the unlisted steps whose layouts are stored, unless the job is idle."""
+        is_idle = self._context.get_time() - self._clock.last_commit_time > TIMEOUTS.demotion_s
+        if is_idle or not (self._candidates and self._state.progress.shard_layouts):
+            return range(0)
+        return range(self._clock.runnable_step + 1, self._state.head + self._context.job.pipeline_depth + 1)
 
     def is_departing(self, name: str) -> bool:
         return name in self._departure_times
@@ -221,6 +244,7 @@ class Assignments:
         candidates = _Candidates(indexes, trailing, departing, self._fleet.stages[index].get_hosts())
         if candidates != self._candidates.get(index):
             candidates.ranking = self.layouts.rank_holders(index, timely) if is_auto else {}
+            candidates.unmeasured = {w.member.name for w in timely if get_speed(w) is None}
             self._candidates[index] = candidates
 
     def count_shards(self, step: int) -> int:
@@ -243,10 +267,12 @@ class Assignments:
     def _group_slots(self, candidates: _Candidates, shard_count: int) -> tuple[list[str], list[str]]:
         """Like `_choose_slots`, but holders of similar speeds share a shard, whose size is for that speed."""
         group_size = self._context.job.computations_per_shard
-        names = [name for name in candidates.ranking if name not in candidates.departing]
-        if len(names) < group_size * shard_count and shard_count > MIN_AUTO_SHARD_COUNT:
-            names = list(candidates.ranking)  # The layout preceded the departure, and later ones are smaller.
-        leading, others = names[: group_size * shard_count], names[group_size * shard_count :]
+        count = group_size * shard_count
+        leading = candidates.list_leading_order(count)[:count]
+        if len(leading) < count and shard_count > MIN_AUTO_SHARD_COUNT:
+            # The layout preceded the departure, and later ones are smaller.
+            leading = candidates.list_leading_order(count, can_use_departing=True)[:count]
+        others = [name for name in candidates.ranking if name not in {*leading, *candidates.departing}]
         return [name for replica in range(group_size) for name in leading[replica::group_size]], others
 
     def _choose_slots(

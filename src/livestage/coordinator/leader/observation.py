@@ -77,6 +77,7 @@ def record_link_rate(roster: Roster, learner: Server, heartbeat: Heartbeat, mani
 
 def observe_shards(roster: Roster, stage: int, holders: list[WorkerState], assignments: Assignments) -> None:
     needed_holders = assignments.find_needed_holders(stage)
+    roster.departure_s = assignments.estimate_departure_s()
     times_s = assignments.speeds.estimate_step_times(holders)
     for worker in holders:
         name = worker.member.name

@@ -112,8 +112,7 @@ def _should_stay(leaver: Server, roster: Roster, is_step_running: bool) -> bool:
         return True
     time_left_s, staying = roster.get_time_left(leaver), stage.get_staying_holders()
     if roster.is_sharded:
-        # The two steps that views list must end before the deadline.
-        margin_s = max(TIMEOUTS.deadline_margin_s, 2 * roster.step_time_s + TIMEOUTS.silence_s)
+        margin_s = max(TIMEOUTS.deadline_margin_s, roster.departure_s + TIMEOUTS.silence_s)
         if time_left_s > margin_s and (
             _is_needed_for_shards(leaver, roster) or _is_needed_for_copy(leaver, roster)
         ):

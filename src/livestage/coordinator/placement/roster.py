@@ -170,6 +170,8 @@ class Roster:
         self.leading_count = leading_count
         """With fewer holders in a stage, steps are slower or do not commit."""
         self.step_time_s = step_time_s
+        self.departure_s = 2 * step_time_s
+        """For how long a holder that departs now can still have a shard."""
         self.copy_s = 0.0
         """The expected time from a learner's assignment to its promotion."""
         self.head = head
