@@ -230,8 +230,9 @@ class StateCopy:
         if is_downloading and not self._needs_new_version:
             min_version = self.version
         lacks_source = not self.is_receiving if is_downloading else self._are_records_missing
-        surplus = [] if lacks_source or unanswered_s > TIMEOUTS.silence_s else find_surplus_sources(view)
         is_spread = is_sharded(view) and not _is_awaited(view) and self.phase is not CopyPhase.COMPARING
+        lacks_source |= unanswered_s > (TIMEOUTS.demotion_s if is_spread else TIMEOUTS.silence_s)
+        surplus = [] if lacks_source else find_surplus_sources(view)
         has_waited = self._outbox.now - self._first_request_time >= TIMEOUTS.retry_s
         needs_sources = has_waited and (len(self.get_sources()) < QUORUM_SIZE)
         for name in view.get_copy_sources():
