@@ -129,6 +129,15 @@ def test_pins_are_limited_and_end_by_release_or_expiry():
     assert not server.has_leases
 
 
+def test_renewal_keeps_its_version_after_other_pins_have_reached_the_limit():
+    server = Transfer(source_count=1).servers["source-0"]
+    for version in (7, 8, 9):
+        server.set_current(version, create_image(version))
+        server.handle_message(f"peer-{version}", PinRequest(STAGE, version), MAX_PINNED_VERSIONS + 1)
+    server.handle_message("peer-7", PinRequest(STAGE, 7))
+    assert server.get_leased_versions()["peer-7"] == 7
+
+
 def test_descriptor_must_match_the_committed_digest():
     descriptor = create_image(1).descriptor
     assert is_descriptor_valid(descriptor, descriptor.compute_state_digest())

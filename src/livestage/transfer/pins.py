@@ -108,7 +108,11 @@ class PinServer:
             self._grant_leases()
         elif message.stage == self._stage and (sender in self._leases or len(self._leases) < MAX_LEASE_COUNT):
             expiry_time = self._messenger.get_time() + PIN_LEASE_S
-            self._leases[sender] = _Lease(message.min_version, max_pinned_count, expiry_time)
+            is_renewal = self.get_leased_versions().get(sender) == message.min_version
+            lease = self._leases[sender] = _Lease(message.min_version, max_pinned_count, expiry_time)
+            if is_renewal:  # Later pins of other peers may have reached `max_pinned_count`.
+                lease.version = message.min_version
+                self.send_offer(sender, lease.version)
             self._grant_leases()
 
     def expire_leases(self) -> None:
