@@ -144,9 +144,8 @@ def get_job_plan(job: JobConfig) -> dict[str, Any]:
 def describe_plan(plan: StepPlan, job: JobConfig) -> dict[str, Any]:
     """Like `get_job_plan`. The shard count is "auto" only for a layout that the job allows."""
     sizes = plan.shard_sizes
-    is_layout = (
-        2 <= len(sizes) == plan.shard_count <= job.max_shard_count and sum(sizes) == plan.microbatch_count
-    )
+    max_count = max(job.max_shard_count, (job.holders_per_stage + 3) // 2 * job.update_delay)  # With a ring.
+    is_layout = 2 <= len(sizes) == plan.shard_count <= max_count and sum(sizes) == plan.microbatch_count
     values = {key: getattr(plan, key) for key in get_job_plan(job)}
     return values | {"shard_count": "auto" if is_layout else sizes or plan.shard_count}
 

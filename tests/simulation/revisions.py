@@ -83,7 +83,9 @@ class Updater:
             raise Violation("revision", f"step {record.step} has {revision} after {previous}")
         self._committed_revision = revision
         config = apply_revision(self._cluster.manifest, revision).config
-        counts = range(2 if config.has_auto_layout else config.max_shard_count, config.max_shard_count + 1)
+        ring_count = (config.holders_per_stage + 3) // 2 if config.update_delay else 0
+        max_count = max(config.max_shard_count, ring_count)
+        counts = range(2, max_count + 1) if config.has_auto_layout else [config.max_shard_count]
         has_other_plan = not record.spec.is_skipped and (
             record.spec.shard_count not in counts
             or bool(record.spec.full_plan.shard_sizes) != config.has_auto_layout

@@ -87,6 +87,22 @@ def test_slow_holders_share_a_smaller_shard() -> None:
         assert names == {node.name for node in slow}
 
 
+def test_odd_holder_adds_speed_and_can_leave_or_crash() -> None:
+    settings = replace(BACKLOG, server_count=10, holders_per_stage=5, microbatch_count=20, row_counts=(20,))
+    with create_simulation(settings=replace(settings, update_delay=1)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        ring_s = run_steps(simulation, 5)
+        assert get_head_sizes(simulation) == (8, 4, 4, 4)
+        cluster.kill_node(cluster.get_holders(0)[-1])
+        simulation.require_progress("crash")
+        leaver = cluster.get_holders(1)[-1]
+        simulation.operator.drain_workers([leaver.name], 60)
+        assert ring_s < 0.9 * run_steps(simulation, 6)
+        assert get_head_sizes(simulation) == (10, 10)
+        assert simulation.history.members[leaver.name].role is Role.RELEASED
+
+
 def test_update_switches_between_an_integer_and_auto() -> None:
     with create_simulation(settings=replace(BACKLOG, data_parallel_size=2)) as simulation:
         simulation.warm_up()

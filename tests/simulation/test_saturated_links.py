@@ -42,12 +42,12 @@ def test_saturated_links_cause_no_further_switches_and_hide_no_crash(
         simulation.require_progress("crash")
 
 
-@pytest.mark.xfail(strict=True, reason="The estimate of a second shard omits its load on the holder's link.")
-def test_holder_on_saturated_links_gets_no_second_shard() -> None:
-    """Seed 1, in which no holder is dropped, commits 11 steps in 30 s."""
+@pytest.mark.parametrize(("activation_bytes", "seed"), [(260_000, 0), (260_000, 2), (320_000, 1)])
+def test_holder_on_saturated_links_gets_no_second_shard(activation_bytes: int, seed: int) -> None:
+    """Undisturbed, 11 and 9 steps commit in 30 s."""
     settings = replace(
         SHARDED,
-        shape=ModelShape(3, 3, False, 260_000, 0.3, 0),
+        shape=ModelShape(3, 3, False, activation_bytes, 0.3, 0),
         data_parallel_size=2,
         holders_per_stage=4,
         server_count=12,
@@ -55,7 +55,7 @@ def test_holder_on_saturated_links_gets_no_second_shard() -> None:
         step_period_s=2.0,
         max_pending_batches=4,
     )
-    with create_simulation(0, settings) as simulation:
+    with create_simulation(seed, settings) as simulation:
         simulation.start()
         simulation.scheduler.run_for(30)
         head = simulation.history.head

@@ -13,9 +13,9 @@ class HolderSpeed(Struct, frozen=True, array_like=True):
     update_s: float
     """Loading the sums, and the update."""
     link_s: float
-    """What the delay and the queue of its link add to a step."""
+    """What the delay and the queue of its link add to a shard."""
 
     def estimate_step_s(self, microbatch_count: float, shard_count: float = 1) -> float:
         """Return its time for a step in which it computes `shard_count` shards of `microbatch_count` each."""
-        shard_s = microbatch_count * self.microbatch_s + self.piece_s
-        return shard_count * shard_s + self.update_s + self.link_s
+        shard_s = microbatch_count * self.microbatch_s + self.piece_s + self.link_s
+        return shard_count * shard_s + self.update_s

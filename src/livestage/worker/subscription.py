@@ -197,13 +197,21 @@ class Subscription:
                 self._replace_source(view, suppliers)
         else:
             is_unanswered = self.phase is SubscriptionPhase.POLLING and not self._announcements
-            self._poll_count = self._poll_count + 1 if is_unanswered else 0
+            self._poll_count = (
+                self._poll_count + 1 if is_unanswered and not self._may_answer_be_queued() else 0
+            )
             self.phase, self._deadline = SubscriptionPhase.POLLING, self._outbox.now + TIMEOUTS.lag_s
             self._send_poll(self._members)
 
     def check_invariants(self) -> None:
         check_invariant(self.source is None or self.source in self._members, "a source is a member")
         check_invariant(self._position.is_awaited == (self._deadline < math.inf), "every wait has a deadline")
+
+    def _may_answer_be_queued(self) -> bool:
+        """Otherwise the leader would give the shards of holders on saturated links to others as well."""
+        timeout_s = TIMEOUTS.demotion_s if self._is_first_step else 0.0  # That one measures the delays.
+        source = self.source
+        return source is not None and not self._probes.is_answer_overdue(source, self._outbox.now, timeout_s)
 
     def _get_peers(self, view: View) -> tuple[Peer, ...]:
         return view.upstream if self._direction is Direction.FORWARD else view.downstream

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer
-from livestage.coordinator.leader.controls import count_step_shards
+from livestage.coordinator.leader.controls import count_step_shards, get_step_layout
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
 from livestage.coordinator.leader.health import Health, has_reported_fault
 from livestage.coordinator.leader.layouts import Layouts
@@ -17,6 +17,7 @@ from livestage.coordinator.leader.speeds import Speeds
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.placement import shard_layout
+from livestage.coordinator.placement.shard_sizes import list_groups
 from livestage.coordinator.placement.slots import find_slow_holders, rank_slots
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.job import MIN_AUTO_SHARD_COUNT
@@ -51,8 +52,8 @@ class _Candidates:
     """Among `indexes`, in a job whose layouts are chosen."""
     hosts: Hosts
     ranking: dict[str, HolderSpeed] = field(default_factory=dict, compare=False)
-    assignments: dict[tuple[int, int], StageAssignment] = field(default_factory=dict, compare=False)
-    """By the step's shard count and parity."""
+    assignments: dict[tuple[int, int, int], StageAssignment] = field(default_factory=dict, compare=False)
+    """By the step's shard count, holder count and parity."""
 
 
 class Assignments:
@@ -228,9 +229,10 @@ class Assignments:
 
     def _plan_assignment(self, index: int, step: int) -> StageAssignment:
         job, candidates, shard_count = self._context.job, self._candidates[index], self.count_shards(step)
-        if (key := (shard_count, step % 2)) not in candidates.assignments:
+        holder_count = self.layouts.count_holders(get_step_layout(self._state, step))
+        if (key := (shard_count, holder_count, step % 2)) not in candidates.assignments:
             if job.has_auto_layout:
-                slots, slow = self._group_slots(candidates, shard_count)
+                slots, slow = self._group_slots(candidates, holder_count)
             else:
                 holders = self._fleet.stages[index].holders
                 slots, slow = self._choose_slots(candidates.indexes, shard_count, holders, candidates.hosts)
@@ -240,14 +242,15 @@ class Assignments:
             )
         return candidates.assignments[key]
 
-    def _group_slots(self, candidates: _Candidates, shard_count: int) -> tuple[list[str], list[str]]:
+    def _group_slots(self, candidates: _Candidates, holder_count: int) -> tuple[list[str], list[str]]:
         """Like `_choose_slots`, but holders of similar speeds share a shard, whose size is for that speed."""
         group_size = self._context.job.computations_per_shard
         names = [name for name in candidates.ranking if name not in candidates.departing]
-        if len(names) < group_size * shard_count and shard_count > MIN_AUTO_SHARD_COUNT:
+        if len(names) < holder_count > group_size * MIN_AUTO_SHARD_COUNT:
             names = list(candidates.ranking)  # The layout preceded the departure, and later ones are smaller.
-        leading, others = names[: group_size * shard_count], names[group_size * shard_count :]
-        return [name for replica in range(group_size) for name in leading[replica::group_size]], others
+        replicas = zip(*list_groups(holder_count, group_size), strict=True)
+        slots = [names[index] for replica in replicas for index in replica if index < len(names)]
+        return list(dict.fromkeys(slots)) if len(names) < holder_count else slots, names[holder_count:]
 
     def _choose_slots(
         self, indexes: dict[str, int], shard_count: int, holders: list[WorkerState], hosts: Hosts

@@ -35,6 +35,8 @@ class Layouts:
         self._state = state
         self._rankings: dict[int, list[str]] = {}
         """By stage. Holders of similar speeds keep their order, and so their shards."""
+        self._holder_counts: dict[tuple[int, ...], int] = {}
+        """By the sizes of the layouts that this leader has chosen for uncommitted steps."""
 
     @property
     def is_first_layout_missing(self) -> bool:
@@ -49,9 +51,17 @@ class Layouts:
         self._rankings[stage] = rank_slots(names, times_s, range(len(names) - 1, 0, -1))
         return {name: speeds[name] for name in self._rankings[stage]}
 
-    def choose_layout(self, stages: Sequence[Sequence[HolderSpeed]]) -> shard_sizes.Layout:
+    def choose_layout(self, stages: Sequence[Sequence[HolderSpeed]]) -> tuple[int, ...]:
         manifest, layouts = self._context.manifest, self._state.progress.shard_layouts
         microbatch_count = count_layout_microbatches(manifest)
-        return shard_sizes.choose_layout(
-            stages, microbatch_count, manifest.config, layouts[-1] if layouts else ()
+        previous = shard_sizes.Layout(layouts[-1], self.count_holders(layouts[-1])) if layouts else None
+        sizes, holder_count = shard_sizes.choose_layout(stages, microbatch_count, manifest.config, previous)
+        self._holder_counts = {item: self.count_holders(item) for item in layouts} | {sizes: holder_count}
+        return sizes
+
+    def count_holders(self, sizes: tuple[int, ...]) -> int:
+        """Return for how many holders `sizes` are. In an earlier leader's layout, no ring is assumed."""
+        job = self._context.job
+        return self._holder_counts.get(
+            sizes, job.computations_per_shard * (len(sizes) or job.max_shard_count)
         )

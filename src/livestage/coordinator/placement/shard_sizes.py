@@ -1,25 +1,31 @@
 """Chooses the count and the sizes of a step's shards from the holders' speeds. See journal/shard-layouts.md.
 
 A *layout* has the microbatches of each shard, and is the same in all stages. With c computations a shard, the
-c fastest holders of every stage compute shard 0, the next c shard 1, and so on.
+c fastest holders of every stage compute shard 0, the next c shard 1, and so on. If c is 2 and the number of
+holders is odd, the last three form a *ring*: each two of them compute one of the last three shards.
 """
 
+import functools
 import heapq
 import itertools
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from livestage.protocol.job import MIN_AUTO_SHARD_COUNT, JobConfig
+from livestage.protocol.job import MAX_SHARD_COUNT, MIN_AUTO_SHARD_COUNT, JobConfig
 from livestage.protocol.speeds import HolderSpeed
 
-Layout = tuple[int, ...]
-
 MIN_GAIN = 1.03
-"""The predicted gain for which a layout changes, or gets a further shard, which takes its third sources."""
+"""The predicted gain for which a layout changes, or gets a further shard, which adds gradient traffic."""
 
 
-class _ShardCost(NamedTuple):
-    """The time of one shard, as a function of its size."""
+class Layout(NamedTuple):
+    sizes: tuple[int, ...]
+    holder_count: int
+    """Of each stage, for which `sizes` were chosen. No result depends on it, so it is not stored."""
+
+
+class _Cost(NamedTuple):
+    """The time of the holders that compute the same shards in their stages, as a function of the size."""
 
     fill_s: float
     """For one microbatch to cross all stages and return."""
@@ -34,51 +40,85 @@ class _ShardCost(NamedTuple):
         return max(busy_s, (self.fill_s + busy_s) / self.step_count)
 
 
+_Group = tuple[int, ...]
+"""A shard's holders, as indexes into a stage's holders in the order of their speeds."""
+_Costs = Mapping[tuple[int, ...], _Cost]
+"""By the shards that the holders compute."""
+
+
+def list_groups(holder_count: int, group_size: int) -> list[_Group]:
+    ring = range(holder_count - 3 * (holder_count % group_size), holder_count)
+    groups = [tuple(range(start, start + group_size)) for start in range(0, ring.start, group_size)]
+    return groups + list(itertools.pairwise([*ring, *ring[:1]]))
+
+
 def _estimate_crossing_s(speed: HolderSpeed) -> float:
     """The adjacent stages wait neither for the weight gradients nor for their exchange."""
     return speed.microbatch_s * 2 / 3 + speed.link_s / 2
 
 
-def _estimate_cost(groups: Sequence[Sequence[HolderSpeed]], usual_size: float, job: JobConfig) -> _ShardCost:
-    """`groups` has the shard's holders by stage. The first result goes on, and the others must keep up."""
-    speeds = list(itertools.chain.from_iterable(groups))
+def _estimate_cost(
+    stages: Sequence[Sequence[HolderSpeed]], usual_size: float, job: JobConfig, groups: tuple[_Group, ...]
+) -> _Cost:
+    """Return that of the holders which are in all `groups`. A shard's first result goes on."""
+    indexes = set.intersection(*map(set, groups))
+    speeds = [stage[index] for stage in stages for index in indexes]
     microbatch_s = max(speed.microbatch_s for speed in speeds)
-    return _ShardCost(
-        sum(min(map(_estimate_crossing_s, group)) for group in groups),
-        max(speed.estimate_step_s(usual_size) for speed in speeds) - usual_size * microbatch_s,
-        microbatch_s,
-        1 + job.update_delay,
+    step_s = max(speed.estimate_step_s(usual_size / len(groups), len(groups)) for speed in speeds)
+    fill_s = max(
+        sum(min(_estimate_crossing_s(stage[index]) for index in group) for stage in stages)
+        for group in groups
+    )
+    return _Cost(fill_s, step_s - usual_size * microbatch_s, microbatch_s, 1 + job.update_delay)
+
+
+def _estimate_period_s(costs: _Costs, sizes: Sequence[int], added_count: int = 0) -> float:
+    return max(
+        cost.estimate_period_s(sum(map(sizes.__getitem__, shards), added_count))
+        for shards, cost in costs.items()
     )
 
 
-def _divide_microbatches(costs: Sequence[_ShardCost], microbatch_count: int) -> Layout:
-    """Give each shard one, and each further one to the shard that then ends first."""
-    sizes = [1] * len(costs)
-    queue = sorted((cost.estimate_period_s(2), 1, shard) for shard, cost in enumerate(costs))
-    for _ in range(microbatch_count - len(costs)):
-        shard = queue[0][-1]
+def _divide_microbatches(costs: _Costs, shard_count: int, microbatch_count: int) -> tuple[int, ...]:
+    """Give each shard one, and each further one to the shard whose holders then end first."""
+    sizes = [1] * shard_count
+    shard_costs = [{key: costs[key] for key in costs if shard in key} for shard in range(shard_count)]
+    queue = [(0.0, 1, shard) for shard in range(shard_count)]
+    for _ in range(microbatch_count - shard_count):
+        while True:  # An entry is outdated if its shard, or another of the ring, has grown.
+            shard = queue[0][-1]
+            entry = _estimate_period_s(shard_costs[shard], sizes, 1), sizes[shard], shard
+            if heapq.heapreplace(queue, entry) == entry:
+                break
         sizes[shard] += 1
-        heapq.heapreplace(queue, (costs[shard].estimate_period_s(sizes[shard] + 1), sizes[shard], shard))
     return tuple(sizes)
 
 
 def choose_layout(
-    stages: Sequence[Sequence[HolderSpeed]], microbatch_count: int, job: JobConfig, previous: Layout
+    stages: Sequence[Sequence[HolderSpeed]], microbatch_count: int, job: JobConfig, previous: Layout | None
 ) -> Layout:
     """`stages` has the speeds of each stage's usable holders, the fastest first."""
     group_size = job.computations_per_shard
-    max_count = min(job.max_shard_count, min(map(len, stages)) // group_size)
-    if max_count < MIN_AUTO_SHARD_COUNT:  # Some holder computes both shards.
-        return microbatch_count - microbatch_count // 2, microbatch_count // 2
-    costs = [
-        _estimate_cost([s[start : start + group_size] for s in stages], microbatch_count / max_count, job)
-        for start in range(0, max_count * group_size, group_size)
-    ]
-
-    def compute_score(layout: Layout) -> float:
-        period_s = max(map(_ShardCost.estimate_period_s, costs, layout))
-        return period_s * MIN_GAIN ** (len(layout) - (layout == previous))
-
-    counts = range(MIN_AUTO_SHARD_COUNT, max_count + 1)
-    layouts = [_divide_microbatches(costs[:count], microbatch_count) for count in counts]
-    return min([previous] * (len(previous) in counts) + layouts, key=compute_score)
+    max_count = min(job.target_holder_count, group_size * MAX_SHARD_COUNT, *map(len, stages))
+    usual_size = microbatch_count * group_size / max(1, max_count)
+    estimate_cost = functools.cache(functools.partial(_estimate_cost, stages, usual_size, job))
+    scores: dict[Layout, float] = {}
+    for holder_count in range(group_size + 1, max_count + 1):
+        groups = list_groups(holder_count, group_size)
+        # Without an update delay, a holder's two shards would each take a round trip through the pipeline.
+        is_serial_ring = holder_count % group_size and not job.update_delay
+        if is_serial_ring or len(groups) > min(MAX_SHARD_COUNT, microbatch_count):
+            continue
+        work = (tuple(group for group in groups if index in group) for index in range(holder_count))
+        costs = {tuple(map(groups.index, own_groups)): estimate_cost(own_groups) for own_groups in work}
+        layouts = [Layout(_divide_microbatches(costs, len(groups), microbatch_count), holder_count)]
+        if previous is not None and (previous.holder_count, len(previous.sizes)) == (
+            holder_count,
+            len(groups),
+        ):
+            layouts.insert(0, previous)
+        for layout in layouts:
+            period_s = _estimate_period_s(costs, layout.sizes)
+            scores[layout] = period_s * MIN_GAIN ** (len(groups) - (layout == previous))
+    halves = microbatch_count - microbatch_count // 2, microbatch_count // 2  # Some holder computes both.
+    return min(scores, key=scores.__getitem__, default=Layout(halves, MIN_AUTO_SHARD_COUNT * group_size))
