@@ -49,7 +49,7 @@ def test_each_holder_has_a_shard_if_it_is_computed_once() -> None:
 
 def test_slowest_holder_of_any_stage_sizes_a_shard() -> None:
     job = replace(JOB, update_delay=1)
-    assert choose_layout([[FAST] * 6, [FAST] * 5 + [SLOW]], 70, job, None).sizes == (30, 30, 10)
+    assert choose_layout([[FAST] * 6, [FAST] * 4 + [SLOW] * 2], 70, job, None).sizes == (30, 30, 10)
 
 
 @pytest.mark.parametrize(
