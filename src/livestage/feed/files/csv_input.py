@@ -14,6 +14,7 @@ from livestage.feed.proposer.proposal import SeriesProposer, propose_schema
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, LayoutSample, SampleFile, SampleTable
 from livestage.feed.rows import RejectedRow
 from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError
+from livestage.feed.source import Lag
 
 
 class ReadOptions(NamedTuple):
@@ -26,6 +27,8 @@ class ReadOptions(NamedTuple):
     is_stream: bool = False
     """The rows are submitted as they are read, so each file is synced first."""
     on_rejected: Callable[[list[RejectedRow]], None] | None = None
+    earlier_columns: Collection[str] = ()
+    """Those that earlier runs had keys for."""
 
     def is_strict(self) -> bool:
         """Whether a row that is read twice would be submitted twice, against the feed's promise."""
@@ -41,14 +44,16 @@ class CsvInput:
         self.is_schema_proposed = options.is_schema_proposed
         self.is_fed_earlier: Callable[[ListedFile, Collection[str]], bool] = lambda *_: False
 
-    def describe_lag(self) -> str | None:
-        """Return how much the source has after the rows that were read, if that is known."""
+    def get_lag(self) -> Lag | None:
+        """Return `None` if it is unknown. Another thread may call it."""
         return None
 
     def extend_schema(self, files: Sequence[SampleFile], can_wait: bool) -> bool:
         """Return `False` if the schema needs more rows, and `can_wait`."""
         try:
-            self.schema = propose_schema(files, self.schema, self.notices, self.options.propose_series)
+            self.schema = propose_schema(
+                files, self.schema, self.notices, self.options.propose_series, self.options.earlier_columns
+            )
         except SampleTooSmallError as error:
             if not can_wait:
                 raise
