@@ -144,7 +144,8 @@ def get_job_plan(job: JobConfig) -> dict[str, Any]:
 def describe_plan(plan: StepPlan, job: JobConfig) -> dict[str, Any]:
     """Like `get_job_plan`. The shard count is "auto" only for a layout that the job allows."""
     sizes = plan.shard_sizes
-    max_count = max(job.max_shard_count, (job.holders_per_stage + 3) // 2 * job.update_delay)  # With a ring.
+    ring_count = (job.target_holder_count + 3) // 2 if job.update_delay else 0
+    max_count = max(job.max_shard_count, ring_count)
     is_layout = 2 <= len(sizes) == plan.shard_count <= max_count and sum(sizes) == plan.microbatch_count
     values = {key: getattr(plan, key) for key in get_job_plan(job)}
     return values | {"shard_count": "auto" if is_layout else sizes or plan.shard_count}

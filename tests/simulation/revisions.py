@@ -83,7 +83,7 @@ class Updater:
             raise Violation("revision", f"step {record.step} has {revision} after {previous}")
         self._committed_revision = revision
         config = apply_revision(self._cluster.manifest, revision).config
-        ring_count = (config.holders_per_stage + 3) // 2 if config.update_delay else 0
+        ring_count = (config.target_holder_count + 3) // 2 if config.update_delay else 0
         max_count = max(config.max_shard_count, ring_count)
         counts = range(2, max_count + 1) if config.has_auto_layout else [config.max_shard_count]
         has_other_plan = not record.spec.is_skipped and (
