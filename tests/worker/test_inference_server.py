@@ -39,6 +39,7 @@ class Holder:
         self.machine = SimpleNamespace(
             view=SimpleNamespace(stage=1, revision=None, downstream=[SimpleNamespace(name="downstream")]),
             session=SimpleNamespace(find_pinned_image=lambda _: image),
+            is_last_stage=False,
         )
         environment = Mock(
             get_time=lambda: self.time,
@@ -46,7 +47,7 @@ class Holder:
             submit=lambda lane, *callbacks: self._tasks.append(callbacks),
         )
         installations = Mock(create_inference_executor=lambda *_: self.executor)
-        self.server = InferenceServer(environment, self.machine, installations, 3, self.corruptions.append)
+        self.server = InferenceServer(environment, self.machine, installations, self.corruptions.append)
 
     def deliver_message(self, sender, message):
         """Return the messages that the holder sends."""

@@ -9,6 +9,8 @@ from functools import partial
 from pathlib import Path
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from livestage.client.api_client import ApiClient
 from livestage.client.download_pool import DownloadPool, choose_process_count
 from livestage.client.errors import UnavailableError
@@ -72,7 +74,9 @@ def export_snapshot(
     """
     if output.is_dir() or not output.parent.is_dir():
         raise InvalidInputError(f"output = {str(output)!r}: expected a file in an existing directory")
-    cluster, manifest = _ApiCluster(client), client.get_current_manifest()
+    # The file names the initial manifest's hash seed, as that of a replay does.
+    manifest = replace(client.get_manifest(), stages=client.get_current_manifest().stages)
+    cluster = _ApiCluster(client)
     return download_snapshot(cluster, client.config.tls, manifest, output, full_state, timeout_s, on_progress)
 
 
