@@ -156,6 +156,7 @@ records up to that step, and runs all shards of the later steps from the logged 
 1. The [reconciler](reconciler.md) makes a spare a learner, at most one every 0.4 s in a stage with three or more live holders.
    As many learners copy at once as the stage has holders. A deferred one keeps its chunks, and also its pin if it has half of them or the head stands still.
    The learner asks holders to pin their verified version: the last three of five or more, and all if those do not answer.
+   With shards, it first asks all holders for a pin that costs them no write. Until it has a quarter, it switches to a version with more sources.
 2. It checks the pinned chunk digests against the commit record and pulls the chunks that it lacks, from
    all sources with that version, into memory and onto its disk. The copy resumes after a dropped link, a
    restart or a dead source.
@@ -171,7 +172,7 @@ A learner has one progress clock. After half its timeout, up to 64 workers dial 
 After the timeout, 10 s or 2 s while commits wait, the stage gets another learner. After 60 s the learner is removed. If a stage's only holder
 falls silent during a copy, its link is taken to be saturated for 10 s: it starts no step, and the copy gets the longer timeout.
 
-A copy reads from the holders outside the leading replicas where it can. So does an export, which pins two holders a stage. The
+Without shards, a copy reads from the holders outside the leading replicas where it can. So does an export, which pins two holders a stage. The
 receiver bounds the bytes in flight by the queueing delay that it measures.
 A checkpoint is written at no more than 250 MB/s while the executor is busy.
 

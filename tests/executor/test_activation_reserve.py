@@ -33,6 +33,16 @@ def test_reserved_heap_needs_no_page_faults() -> None:
     assert count_faults(48 << 20) <= count_faults(0) / 10
 
 
+def test_reserve_faults_few_pages_in_the_calling_thread() -> None:
+    """With transparent huge pages, each of these faults clears 2 MB during a forward pass."""
+    script = _FAULT_SCRIPT.partition("reserve_heap(int")[0] + (
+        "start_count = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt\n"
+        "reserve_heap(600 << 20)\n"
+        "print(resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - start_count)"
+    )
+    assert int(subprocess.check_output([sys.executable, "-c", script])) < 100
+
+
 def test_reserve_follows_the_largest_shard_and_ignores_a_cache(monkeypatch: pytest.MonkeyPatch) -> None:
     used_bytes, sizes = 5000, []
     monkeypatch.setattr(activation_reserve, "read_used_heap_bytes", lambda: used_bytes)

@@ -5,6 +5,7 @@ import statistics
 from collections.abc import Iterator
 from dataclasses import replace
 
+from livestage.protocol.job import DataParallelSize
 from livestage.protocol.messages import Role
 from livestage.protocol.timeouts import TIMEOUTS
 from tests.simulation.node import Node
@@ -16,9 +17,11 @@ PACED_FLEET = ReferenceFleet(2, 6, token_count=3072, microbatch_count=12, period
 
 
 @contextlib.contextmanager
-def start_job(fleet: ReferenceFleet, server_count: int) -> Iterator[Simulation]:
+def start_job(
+    fleet: ReferenceFleet, server_count: int, shard_count: DataParallelSize = "auto"
+) -> Iterator[Simulation]:
     with create_reference_simulation(
-        0, fleet, data_parallel_size="auto", update_delay=1, server_count=server_count
+        0, fleet, data_parallel_size=shard_count, update_delay=1, server_count=server_count
     ) as simulation:
         simulation.start()
         run_steps(simulation, 8)
@@ -54,6 +57,18 @@ def test_leaver_stays_until_its_replacement_has_computed_a_shard() -> None:
 
         shard_fault_s = FLEET.page_fault_s * FLEET.token_count / 2
         assert max(simulation.service_times_s) < usual_s + shard_fault_s / 2
+
+
+def test_leaver_does_not_leave_between_two_paced_steps_before_that() -> None:
+    fleet = replace(PACED_FLEET, holder_count=4, page_fault_s=FLEET.page_fault_s)
+    with start_job(fleet, server_count=9, shard_count=2) as simulation:
+        usual_s = statistics.median(simulation.service_times_s[-3:])
+        simulation.service_times_s.clear()
+
+        drain_holders(simulation, simulation.cluster.get_holders(1)[:1], 120, 90)
+        run_steps(simulation, 3)
+
+        assert max(simulation.service_times_s) < usual_s + TIMEOUTS.lag_s
 
 
 def test_leavers_of_a_paced_job_stay_for_the_stored_layouts() -> None:

@@ -7,6 +7,8 @@ import threading
 
 from livestage.storage.memory import call_libc
 
+_ALLOCATION_SIZE = 30 << 20
+"""Below the threshold for a separate mapping. Each allocation writes a header, which can fault a huge page."""
 _BLOCK_SIZE = 2 << 20
 """A call for one block holds a lock for which the other threads' `mmap` and `brk` wait."""
 _M_TRIM_THRESHOLD = -1
@@ -39,9 +41,8 @@ def read_used_heap_bytes() -> int:
 def reserve_heap(size: int) -> None:
     """Grow this thread's heap until `size` bytes are free, fault them in later, and never shrink it."""
     _LIBC.mallopt(_M_TRIM_THRESHOLD, -1)
-    addresses = [
-        *filter(None, (_LIBC.malloc(ctypes.c_size_t(_BLOCK_SIZE)) for _ in range(size // _BLOCK_SIZE)))
-    ]
+    count = round(size / _ALLOCATION_SIZE)
+    addresses = [*filter(None, (_LIBC.malloc(ctypes.c_size_t(_ALLOCATION_SIZE)) for _ in range(count)))]
     for address in addresses:
         _LIBC.free(ctypes.c_void_p(address))
     threading.Thread(target=_populate_blocks, args=(addresses,), name="prefault", daemon=True).start()
@@ -51,4 +52,6 @@ def _populate_blocks(addresses: list[int]) -> None:
     """This changes no byte, so the blocks may be in use again."""
     with contextlib.suppress(OSError):  # Linux is older than 5.14.
         for address in addresses:
-            call_libc("madvise", address - address % mmap.PAGESIZE, _BLOCK_SIZE, _MADV_POPULATE_WRITE)
+            start = address - address % mmap.PAGESIZE
+            for block_address in range(start, start + _ALLOCATION_SIZE, _BLOCK_SIZE):
+                call_libc("madvise", block_address, _BLOCK_SIZE, _MADV_POPULATE_WRITE)

@@ -135,11 +135,12 @@ class Assignments:
         return max(2 * (self._clock.step_latency_s or 0.0), stored_s)
 
     def _list_imminent_steps(self) -> range:
-        """Return the unlisted steps whose layouts are stored, unless the job is idle."""
+        """Return the unlisted steps whose layouts are stored, or else the next one, unless the job is idle."""
         is_idle = self._context.get_time() - self._clock.last_commit_time > TIMEOUTS.demotion_s
-        if is_idle or not (self._candidates and self._state.progress.shard_layouts):
+        if is_idle or not self._candidates:
             return range(0)
-        return range(self._clock.runnable_step + 1, self._state.head + self._context.job.pipeline_depth + 1)
+        count = self._context.job.pipeline_depth if self._state.progress.shard_layouts else 1
+        return range(self._clock.runnable_step + 1, self._state.head + count + 1)
 
     def is_departing(self, name: str) -> bool:
         return name in self._departure_times
