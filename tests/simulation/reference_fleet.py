@@ -61,6 +61,9 @@ class _TimedExecutor(SimulatedExecutor):
 
     def backward(self, index: int, gradient: Buffer) -> Buffer:
         output = super().backward(index, gradient)
+        plan = self._spec.full_plan  # See `ActivationReserve`, which is taken to have finished by now.
+        reserved_count = (1 + plan.update_delay) * max(plan.shard_sizes, default=0)
+        self._peak_token_count = max(self._peak_token_count, reserved_count * self._count_microbatch_tokens())
         self._add_time(self._durations.backward_s + self._compute_tokens_s(1))
         return output
 

@@ -8,7 +8,7 @@ import threading
 from livestage.storage.memory import call_libc
 
 _ALLOCATION_SIZE = 30 << 20
-"""Below the threshold for a separate mapping. Each allocation writes a header, which can fault a huge page."""
+"""Too small for its own mapping. Each allocation writes a header, which can fault a huge page."""
 _BLOCK_SIZE = 2 << 20
 """A call for one block holds a lock for which the other threads' `mmap` and `brk` wait."""
 _M_TRIM_THRESHOLD = -1

@@ -135,7 +135,7 @@ class Assignments:
         return max(2 * (self._clock.step_latency_s or 0.0), stored_s)
 
     def _list_imminent_steps(self) -> range:
-        """Return the unlisted steps whose layouts are stored, or else the next one, unless the job is idle."""
+        """Return the unlisted steps whose layouts are stored, or the next one, unless the job is idle."""
         is_idle = self._context.get_time() - self._clock.last_commit_time > TIMEOUTS.demotion_s
         if is_idle or not self._candidates:
             return range(0)
