@@ -88,6 +88,10 @@ INDEPENDENT_FUNCTIONS = {
     "distribution": lambda layer, values: torch.distributions.Normal(values, 2.0).log_prob(values / 2),
     "padding": lambda layer, values: functional.pad(values, (0, 0, 1, 0))[:, :-1].cumsum(1).roll(1, 1),
     "classes": lambda layer, values: values * functional.one_hot(values.argmax(2), WIDTH),
+    "functorch": lambda layer, values: torch.func.vjp(torch.sin, values)[1](values)[0],
+    "inner_gradient": lambda layer, values: torch.autograd.grad(
+        values.sin(), values, values, create_graph=True
+    )[0],
     "flattened": lambda layer, values: torch.cat([values.flatten(0, 1)] * 2, 1)[:, :WIDTH].view_as(values),
 }
 COMBINING_FUNCTIONS = {
@@ -335,11 +339,19 @@ def test_branch_on_a_larger_row_count_halts():
 
 
 class HugeModel(FunctionModel):
-    """It has 7 GB of weights."""
+    """It has 7 GB of weights, and autograd would keep 0.7 GB of masks."""
+
+    class Mask(nn.Module):
+        def forward(self, values):
+            for _ in range(15):
+                values = values * torch.ones(values.shape[1:])
+            return values
 
     def build_stage(self, stage, stage_count):
         widths = [WIDTH if stage == 0 else 1 << 13, *[1 << 13] * 9]
-        return nn.Sequential(*itertools.starmap(nn.Linear, itertools.pairwise(widths)))
+        return nn.Sequential(
+            *itertools.starmap(nn.Linear, itertools.pairwise(widths)), nn.Dropout(), self.Mask()
+        )
 
 
 def test_audit_needs_no_memory_for_the_weights():

@@ -17,6 +17,9 @@ from torch.utils._pytree import tree_map_only
 from torch.utils.weak import WeakIdKeyDictionary
 
 from livestage.compute.contract.row_audit import is_factory, list_tensors
+from livestage.storage.memory import release_freed_memory
+
+_MIN_RELEASED_BYTES = 8 << 20
 
 
 def _create_meta_tensor(tensor: torch.Tensor) -> torch.Tensor:
@@ -29,6 +32,8 @@ class Placeholders(TorchDispatchMode):
     def __init__(self) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._storages: weakref.WeakSet[torch.UntypedStorage] = weakref.WeakSet()
+        self._new_storages: weakref.WeakSet[torch.UntypedStorage] = weakref.WeakSet()
+        """Of tensors that took their shape or dtype from a placeholder."""
 
     @contextlib.contextmanager
     def replace_new_parameters(self) -> Iterator[None]:
@@ -46,6 +51,16 @@ class Placeholders(TorchDispatchMode):
         with nn.modules.module.register_module_parameter_registration_hook(replace_parameter), self:
             yield
 
+    def replace_saved_tensors(self) -> Any:
+        """In this context, autograd does not keep every layer's attention mask."""
+
+        def describe_tensor(tensor: torch.Tensor) -> torch.Tensor:
+            if tensor.nbytes >= _MIN_RELEASED_BYTES and not self._contains_tensor(tensor):
+                release_freed_memory()  # glibc does not reuse an aligned block for one of the same size.
+            return _create_meta_tensor(tensor)
+
+        return torch.autograd.graph.saved_tensors_hooks(describe_tensor, self._create_like)
+
     def _contains_tensor(self, tensor: torch.Tensor) -> bool:
         return tensor.untyped_storage() in self._storages
 
@@ -62,8 +77,15 @@ class Placeholders(TorchDispatchMode):
         options, name = kwargs or {}, operator.overloadpacket.__name__
         are_placeholders = list(map(self._contains_tensor, list_tensors((args, options))))
         is_view = operator.is_view or torch.Tag.inplace_view in operator.tags
-        if not any(are_placeholders) or is_view or is_factory(name):
+        is_random = torch.Tag.nondeterministic_seeded in operator.tags
+        if is_random and name.endswith("_") and args[0].untyped_storage() in self._new_storages:
+            self._storages.add(args[0].untyped_storage())  # Such as a mask of dropout.
+            return args[0]
+        if not any(are_placeholders) or is_view:
             return operator(*args, **options)
+        if is_factory(name) and not is_random:  # A global cache may keep the result, so it needs its values.
+            self._new_storages.add((result := operator(*args, **options)).untyped_storage())
+            return result
         if name == "_is_all_true":  # PyTorch validates an argument.
             return torch.ones((), dtype=torch.bool)
         if not operator._schema.is_mutable:

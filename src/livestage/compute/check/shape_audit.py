@@ -20,6 +20,7 @@ from livestage.compute.contract.stage_contract import create_row_error
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.step.losses import declares_loss_weight
 from livestage.protocol.job import JobConfig
+from livestage.storage.memory import release_freed_memory
 
 _MIN_ROW_COUNT = 7
 
@@ -43,7 +44,9 @@ class ShapeAudit:
     @cached_property
     def _unsplit(self) -> UnsplitModel:
         with self._placeholders.replace_new_parameters():
-            return UnsplitModel(self._config, chains_stages=True)
+            unsplit = UnsplitModel(self._config, chains_stages=True)
+        release_freed_memory()  # The build may have loaded a checkpoint.
+        return unsplit
 
     def check_rows(self, rows: Mapping[str, torch.Tensor]) -> bool:
         """Return whether the shapes were new, so that model code ran. A finding is an `UnsplittableError`."""
@@ -53,9 +56,9 @@ class ShapeAudit:
         row_count = max(2, shapes[0][0])
         try:
             with suppress_output(), warnings.catch_warnings(action="ignore"):
-                sizes = self._run_forward(rows, row_count).sizes
+                sizes = self._audit_rows(rows, row_count).sizes
                 row_count = _find_prime(max(row_count, _MIN_ROW_COUNT), sizes)
-                findings = self._run_forward(rows, row_count).findings
+                findings = self._audit_rows(rows, row_count).findings
         except UnsplitModelError as error:
             raise create_row_error(
                 f"the model fails on {row_count} rows with {error}, in the audit's pass without weights"
@@ -64,6 +67,12 @@ class ShapeAudit:
             raise create_row_error(findings[0])
         self.audited_shapes.add(shapes)
         return True
+
+    def _audit_rows(self, rows: Mapping[str, torch.Tensor], row_count: int) -> RowAudit:
+        # `torch.func` and sparse tensors do not allow this context.
+        with contextlib.suppress(UnsplitModelError), self._placeholders.replace_saved_tensors():
+            return self._run_forward(rows, row_count)
+        return self._run_forward(rows, row_count)
 
     def _run_forward(self, rows: Mapping[str, torch.Tensor], row_count: int) -> RowAudit:
         unsplit, audit = self._unsplit, RowAudit(row_count)
