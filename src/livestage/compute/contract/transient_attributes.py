@@ -23,7 +23,6 @@ from livestage.compute.step.losses import UnsplittableError
 
 STATE_REMEDY = "keep state in a persistent buffer, or name a cache or a log in scratch_attributes"
 _BOUNDARY_REMEDY = "return the value from the layer"
-_FORWARDING_FUNCTIONS = frozenset({"__getattr__", "get_observed_attribute", "get_tracked_attribute"})
 WrittenAttributes = dict[str, bool]
 """By `ObjectCopy.key` and name. True if the pass has written it in code that later stages do not repeat."""
 
@@ -43,10 +42,10 @@ class _Owner:
         self._parent, self._is_of_library = parent, get_package(type(copy.target)) == "transformers"
 
     def record_read(self, name: str) -> None:
-        if name in self.writes or name in self.reads:
+        if name in self.writes:
             return
-        frame = sys._getframe(2)
-        while frame.f_back and frame.f_code.co_name in _FORWARDING_FUNCTIONS:
+        frame = sys._getframe(1)
+        while frame.f_back and frame.f_code.co_name == "__getattr__":
             frame = frame.f_back
         self.reads[name] = frame.f_code, frame.f_lineno
         if name in self.received or self.namespace.get(name) is DISCARDED:

@@ -23,6 +23,10 @@ def set_operator_splitting(is_enabled: bool, /) -> bool:
 def encode_item_identities(containers: list[Any], /) -> bytes:
     """Return each container's length, and the addresses of its items, or of its keys and values."""
 
+def create_attribute_getter(owner_type: type, get_attribute: object, tables: list[Any], /) -> object:
+    """Return a function of an object and a name. It reports the read to the object's `AttributeObserver`
+    in each of `tables`, and then calls `get_attribute`."""
+
 def encode_boundary(address: int, count: int, payload: memoryview, /) -> bool:
     """Encode `count` float32 values at `address`. Return false for a NaN or a magnitude above 8192."""
 

@@ -53,13 +53,12 @@ class _TrackedObject(NamedTuple):
     """The attributes that were assigned before any read."""
 
     def record_read(self, name: str) -> None:
-        if name not in self.reads:
-            if (value := self.node.namespace.get(name, MISSING)) is DISCARDED:
-                raise InvalidInputError(
-                    f"{self.node.path}.{name} was read, but it is not part of the state, because the step "
-                    "that wrote it did not read it first; keep it in a buffer"
-                )
-            self.reads[name] = value
+        if (value := self.node.namespace.get(name, MISSING)) is DISCARDED:
+            raise InvalidInputError(
+                f"{self.node.path}.{name} was read, but it is not part of the state, because the step "
+                "that wrote it did not read it first; keep it in a buffer"
+            )
+        self.reads[name] = value
 
     def record_write(self, name: str) -> None:
         if name not in self.reads:

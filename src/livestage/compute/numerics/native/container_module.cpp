@@ -1,5 +1,5 @@
-// The function of the Python module `_native` with which the contract notices a changed container. It runs
-// twice for each layer of each pass, on all of a model's objects. `_native.pyi` documents it.
+// The functions of the Python module `_native` with which the contract notices a changed container and an
+// attribute's read. Each runs on hundreds of objects in each layer of a pass. `_native.pyi` documents them.
 #include <Python.h>
 
 #include <algorithm>
@@ -50,8 +50,49 @@ PyObject* encode_item_identities(PyObject*, PyObject* containers) try {
   return PyErr_NoMemory();
 }
 
+// Returns false if it has raised an exception.
+bool report_read(PyObject* tables, PyObject* owner, PyObject* name) {
+  static PyObject* const reads_name = PyUnicode_InternFromString("reads");
+  PyObject* key = PyLong_FromVoidPtr(owner);
+  for (Py_ssize_t index = 0; !PyErr_Occurred() && index < PyList_Size(tables); ++index) {
+    PyObject* observer = PyDict_GetItemWithError(PyList_GetItem(tables, index), key);
+    PyObject* reads = observer == nullptr ? nullptr : PyObject_GetAttr(observer, reads_name);
+    if (reads != nullptr && PySequence_Contains(reads, name) == 0)
+      Py_XDECREF(PyObject_CallMethod(observer, "record_read", "(O)", name));
+    Py_XDECREF(reads);
+  }
+  Py_XDECREF(key);
+  return !PyErr_Occurred();
+}
+
+// `settings` has the arguments of `create_attribute_getter`.
+PyObject* get_observed_attribute(PyObject* settings, PyObject* const* arguments, Py_ssize_t count) {
+  if (count != 2)
+    return PyErr_Format(PyExc_TypeError, "expected an object and a name, got %zd arguments", count);
+  PyObject *owner = arguments[0], *name = arguments[1];
+  // For an instance of a subclass, that subclass has reported the access.
+  if (reinterpret_cast<PyObject*>(Py_TYPE(owner)) == PyTuple_GetItem(settings, 0) &&
+      !report_read(PyTuple_GetItem(settings, 2), owner, name)) {
+    return nullptr;
+  }
+  return PyObject_CallFunctionObjArgs(PyTuple_GetItem(settings, 1), owner, name, nullptr);
+}
+
+PyObject* create_attribute_getter(PyObject*, PyObject* arguments) {
+  static PyMethodDef definition{"__getattribute__",
+                                PyCFunction(reinterpret_cast<void*>(get_observed_attribute)), METH_FASTCALL,
+                                nullptr};
+  PyObject* item;
+  if (!PyArg_ParseTuple(arguments, "O!OO!", &PyType_Type, &item, &item, &PyList_Type, &item)) return nullptr;
+  return PyCFunction_New(&definition, arguments);
+}
+
 }  // namespace
 
-PyMethodDef container_methods[] = {{"encode_item_identities", encode_item_identities, METH_O, nullptr}, {}};
+PyMethodDef container_methods[] = {
+    {"encode_item_identities", encode_item_identities, METH_O, nullptr},
+    {"create_attribute_getter", create_attribute_getter, METH_VARARGS, nullptr},
+    {},
+};
 
 }  // namespace livestage
