@@ -14,6 +14,7 @@ import torch
 from torch import Tensor
 
 from livestage.compute.numerics import _native
+from livestage.compute.numerics.arrays import allocate_like, view_array, view_contiguous_arrays
 
 MAX_ATTENTION_LENGTH, MAX_HEAD_WIDTH, HEAD_WIDTH_MULTIPLE = 2048, 128, 16
 """As in `native/fast_operators.h`."""
@@ -35,12 +36,12 @@ def _compute_gelu(input: Tensor, gradient: Tensor | None = None, approximate: st
     if not (approximate == "none" or is_tanh) or not input.is_contiguous():
         return None
     result = torch.empty_like(input)
-    arrays = [tensor.contiguous().numpy(force=True) for tensor in tensors]
+    output, *arrays = view_contiguous_arrays(result, *tensors)
     if is_tanh:
         rest = [] if gradient is None else [arrays[1], _NO_VALUES]
-        _native.compute_activation(_TANH_COEFFICIENTS, result.numpy(), arrays[0], _NO_VALUES, *rest)
+        _native.compute_activation(_TANH_COEFFICIENTS, output, arrays[0], _NO_VALUES, *rest)
     else:
-        _native.compute_gelu(result.numpy(), *arrays)
+        _native.compute_gelu(output, *arrays)
     return result
 
 
@@ -68,9 +69,9 @@ def _supports_attention(query: Tensor, key: Tensor, value: Tensor, is_causal: bo
 def _run_attention_kernel(
     tensors: list[Tensor], log_sums: Tensor, scale: float | None, is_causal: bool
 ) -> None:
-    arrays = [(item if item.stride(3) == 1 else item.contiguous()).numpy(force=True) for item in tensors]
+    arrays = [view_array(item if item.stride(3) == 1 else item.contiguous()) for item in tensors]
     scale = 1 / math.sqrt(arrays[0].shape[3]) if scale is None else scale
-    _native.compute_attention(arrays, log_sums.contiguous().numpy(force=True), scale, is_causal)
+    _native.compute_attention(arrays, view_array(log_sums.contiguous()), scale, is_causal)
 
 
 def _compute_attention(
@@ -87,7 +88,7 @@ def _compute_attention(
     _, head_count, length, width = shape = query.shape
     # With these strides, which are PyTorch's, merging the heads needs no copy.
     output = query.new_empty_strided(shape, (length * head_count * width, width, head_count * width, 1))
-    log_sums = query.new_empty(shape[:3])
+    log_sums = allocate_like(query, shape[:3])
     _run_attention_kernel([query, key, value, output], log_sums, scale, is_causal)
     return output, log_sums
 
@@ -106,7 +107,7 @@ def _compute_attention_gradients(
 ) -> tuple[Tensor, ...] | None:
     if dropout_p or attn_mask is not None or not _supports_attention(query, key, value, is_causal):
         return None
-    results = [query.new_empty(query.shape) for _ in range(3)]
+    results = [allocate_like(query) for _ in range(3)]
     _run_attention_kernel([query, key, value, gradient, *results], log_sums, scale, is_causal)
     if key.shape != query.shape:
         results[1:] = (torch.unflatten(item, 1, (key.shape[1], -1)).sum(2) for item in results[1:])
@@ -120,7 +121,7 @@ def _draw_mask(mask: Tensor, p: float = 0.5, generator: torch.Generator | None =
         return None
     seed = int(torch.empty((), dtype=torch.int64).random_(generator=generator))
     values = mask if mask.is_contiguous() else mask.new_empty(mask.shape)
-    _native.draw_mask(values.numpy(force=True), seed, p)
+    _native.draw_mask(view_array(values), seed, p)
     return mask if values is mask else mask.copy_(values)
 
 

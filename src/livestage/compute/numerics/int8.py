@@ -10,6 +10,7 @@ import torch
 from numpy.typing import NDArray
 
 from livestage.compute.numerics import _native
+from livestage.compute.numerics.arrays import allocate_like, view_array
 from livestage.storage.files import allocate_buffer
 
 PANEL_ROW_COUNT = 16
@@ -68,7 +69,7 @@ class QuantizedWeight:
     def _multiply(
         self, rows: torch.Tensor, is_transposed: bool, refines_outliers: bool, bias: NDArray[np.float32]
     ) -> torch.Tensor:
-        result = rows.new_empty((*rows.shape[:-1], self._shape[is_transposed]))
+        result = allocate_like(rows, (*rows.shape[:-1], self._shape[is_transposed]))
         _native.compute_int8_product(
             self._shape,
             self._packed,
@@ -76,7 +77,7 @@ class QuantizedWeight:
             refines_outliers,
             _read_array(rows),
             bias,
-            result.numpy(),
+            view_array(result),
         )
         return result
 
@@ -124,5 +125,4 @@ def compute_parameter_gradients(
 def _read_array(tensor: torch.Tensor) -> NDArray[np.float32]:
     if tensor.dtype is not torch.float32:
         raise ValueError(f"an operand of an int8 product has dtype {tensor.dtype}, expected torch.float32")
-    # During a pass, `Parameter.detach` would copy the parameter, because model code can write to the result.
-    return tensor.contiguous().numpy(force=True)
+    return view_array(tensor.contiguous())

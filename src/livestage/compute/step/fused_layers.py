@@ -17,6 +17,7 @@ import torch
 from torch import Tensor, nn
 
 from livestage.compute.numerics import _native
+from livestage.compute.numerics.arrays import allocate_like, view_array, view_contiguous_arrays
 from livestage.compute.numerics.fast_operators import (
     are_fast_operators_enabled,
     are_version_3_kernels_enabled,
@@ -128,41 +129,35 @@ def _is_enabled(*inputs: Any) -> bool:
     )
 
 
-def _read_arrays(*tensors: Tensor) -> list[Any]:
-    return [tensor.contiguous().numpy(force=True) for tensor in tensors]
-
-
-def _allocate_like(tensor: Tensor) -> Tensor:
-    return tensor.new_empty(tensor.shape)
-
-
 @functools.cache
 def _create_norm_kernel(epsilon: float) -> _Kernel:
     def compute_formula(values: Tensor, weight: Tensor) -> Tensor:
         return nn.functional.rms_norm(values, weight.shape, weight, epsilon)
 
     def compute_output(values: Tensor, weight: Tensor) -> Tensor:
-        output = _allocate_like(values)
-        _native.compute_rms_norm(epsilon, *_read_arrays(output, values, weight))
+        output = allocate_like(values)
+        _native.compute_rms_norm(epsilon, *view_contiguous_arrays(output, values, weight))
         return output
 
     def compute_gradients(gradient: Tensor, values: Tensor, weight: Tensor) -> list[Tensor]:
-        results = [_allocate_like(values), _allocate_like(weight)]
-        _native.compute_rms_norm(epsilon, *_read_arrays(results[0], values, weight, gradient, results[1]))
+        results = [allocate_like(values), allocate_like(weight)]
+        _native.compute_rms_norm(
+            epsilon, *view_contiguous_arrays(results[0], values, weight, gradient, results[1])
+        )
         return results
 
     return _Kernel(compute_formula, compute_output, compute_gradients)
 
 
 def _compute_gated_output(gates: Tensor, factors: Tensor) -> Tensor:
-    output = _allocate_like(gates)
-    _native.compute_activation(_SILU_COEFFICIENTS, *_read_arrays(output, gates, factors))
+    output = allocate_like(gates)
+    _native.compute_activation(_SILU_COEFFICIENTS, *view_contiguous_arrays(output, gates, factors))
     return output
 
 
 def _compute_gated_gradients(gradient: Tensor, gates: Tensor, factors: Tensor) -> list[Tensor]:
-    results = [_allocate_like(gates), _allocate_like(factors)]
-    arrays = _read_arrays(results[0], gates, factors, gradient, results[1])
+    results = [allocate_like(gates), allocate_like(factors)]
+    arrays = view_contiguous_arrays(results[0], gates, factors, gradient, results[1])
     _native.compute_activation(_SILU_COEFFICIENTS, *arrays)
     return results
 
@@ -178,9 +173,9 @@ def _rotate_heads(values: Tensor, cos: Tensor, sin: Tensor, is_backward: bool) -
     _, head_count, length, width = shape = values.shape
     strides = length * head_count * width, width, head_count * width, 1  # Those of a projection's heads.
     output = values.new_empty_strided(shape, strides)
-    array = (values if values.stride(3) == 1 else values.contiguous()).numpy(force=True)
-    cosines, sines = _read_arrays(cos, sin)
-    _native.rotate_halves(output.numpy().transpose(0, 2, 1, 3), array, cosines, sines, is_backward)
+    array = view_array(values if values.stride(3) == 1 else values.contiguous())
+    cosines, sines = view_contiguous_arrays(cos, sin)
+    _native.rotate_halves(view_array(output).transpose(0, 2, 1, 3), array, cosines, sines, is_backward)
     return output
 
 
