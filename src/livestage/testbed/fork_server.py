@@ -8,10 +8,12 @@ kernel kills them if it dies first. Each node is a process group, which includes
 import contextlib
 import gc
 import importlib
+import inspect
 import os
 import select
 import signal
 import sys
+import time
 import traceback
 from multiprocessing.connection import Connection
 from typing import Literal, NoReturn
@@ -44,6 +46,7 @@ class Exited(Struct, frozen=True, tag=True):
 
 
 def _preload_modules(model: str) -> None:
+    importlib.import_module("livestage.transport.environment")  # It binds the original clock.
     from livestage.compute import numerics
 
     numerics.activate_profile()
@@ -80,6 +83,7 @@ def _run_node(request: SpawnRequest) -> int:
         os.execvp("etcd", ["etcd", "--config-file", request.config_path])
     if request.kind == "worker":
         return run_worker(load_config(request.config_path, WorkerConfig), StartupDrain())
+    time.monotonic = inspect.unwrap(time.monotonic)  # A deployed coordinator has no guards for model code.
     return run_coordinator(load_config(request.config_path, CoordinatorConfig))
 
 

@@ -4,13 +4,20 @@ import asyncio
 import contextlib
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Protocol
 
 from livestage.protocol.errors import InvalidInputError
 from livestage.transport import sockets
 from livestage.transport.bulk_gate import MIN_TENSOR_BYTES, BulkGate
-from livestage.transport.frames import TLS_RECORD_BYTES, Channel, EncodedFrame, Frame, FrameParser
+from livestage.transport.frames import (
+    TLS_RECORD_BYTES,
+    Channel,
+    EncodedFrame,
+    Frame,
+    FrameParser,
+    parse_single_frame,
+)
 from livestage.transport.rate_limiter import RateLimiter
 from livestage.transport.read_scheduler import ReadScheduler
 from livestage.transport.tls_stream import TlsStream
@@ -151,6 +158,7 @@ class Connection:
                     self.close()
                     break
                 total_size += size
+                self.receive_time = time.monotonic()
                 for _ in self.stream.load_records(ciphertext):
                     self._handle_record(envelopes)
                     if self.is_closed:
@@ -169,13 +177,16 @@ class Connection:
         if not self._is_authenticated:
             self._continue_handshake()
             return
-        parser = self._parser
-        buffer = parser.get_unfilled_buffer()
-        is_direct = len(buffer) >= TLS_RECORD_BYTES
-        buffer = buffer if is_direct else self._owner.plaintext_buffer
-        size = self.stream.decrypt_into(buffer)
-        self.receive_time = time.monotonic()
-        for frame in parser.advance(size) if is_direct else parser.feed(buffer[:size]):
+        parser, buffer = self._parser, self._owner.plaintext_buffer
+        frames: Iterable[Frame]
+        if parser.is_between_frames:
+            data = buffer[: self.stream.decrypt_into(buffer)]
+            frames = parser.feed(data) if (single := parse_single_frame(data)) is None else (single,)
+        elif len(unfilled := parser.get_unfilled_buffer()) >= TLS_RECORD_BYTES:
+            frames = parser.advance(self.stream.decrypt_into(unfilled))
+        else:
+            frames = parser.feed(buffer[: self.stream.decrypt_into(buffer)])
+        for frame in frames:
             if envelopes is not None and not frame.payload:
                 if (envelope := bytes(frame.envelope)) in envelopes:
                     continue

@@ -145,6 +145,13 @@ def decode_message(frame: Frame) -> Message:
     return message
 
 
+def parse_single_frame(data: memoryview) -> Frame | None:
+    """Return the frame if `data` is exactly one without a payload, as most TLS records are."""
+    if (size := len(data) - _HEADER.size) > 0 and _HEADER.unpack_from(data) == (size, 0):
+        return Frame(bytes(data[_HEADER.size :]), _EMPTY)
+    return None
+
+
 class FrameParser:
     """Splits a byte stream into frames. Between frames it holds no buffer."""
 
@@ -171,6 +178,10 @@ class FrameParser:
             self._section[self._filled_size : self._filled_size + size] = data[:size]
             data = data[size:]
             yield from self.advance(size)
+
+    @property
+    def is_between_frames(self) -> bool:
+        return self._sizes is None and self._section is None
 
     def get_unfilled_buffer(self) -> memoryview:
         """Return the rest of the incomplete section, if any. Fill a prefix of it, then call `advance`."""

@@ -28,6 +28,8 @@ from livestage.protocol.witness import NO_WITNESS, Position, Witness, describe_w
 
 WITNESS_COUNT = 8
 """How many workers get a witness that a transaction waits for. All others get one each second."""
+MAX_PERIODIC_WITNESSES_PER_S = 100
+"""A larger fleet's workers take turns, since each witness also changes a heartbeat."""
 STRAGGLER_TIMEOUT_S = 0.02
 """How long a transaction waits for the last live coordinators and its first worker alone."""
 
@@ -121,8 +123,9 @@ class Witnesses:
         """Send a newer witness to a worker that has reported `witness`, if one is due."""
         now_time, deadlines = self._context.get_time(), self._send_deadlines
         is_tracked = worker in deadlines or len(deadlines) < MAX_REGISTRATION_COUNT
-        if is_tracked and witness < self._copy.confirmed and now_time >= deadlines.get(worker, now_time):
-            deadlines[worker] = now_time + TIMEOUTS.silence_s
+        if is_tracked and now_time >= deadlines.get(worker, now_time) and witness < self._copy.confirmed:
+            interval_s = min(TIMEOUTS.trend_s, self._peers.count_workers() / MAX_PERIODIC_WITNESSES_PER_S)
+            deadlines[worker] = now_time + max(TIMEOUTS.silence_s, interval_s)
             self._context.environment.send(worker, StoreWitness(self._copy.confirmed, is_awaited=False))
 
     def wait_for_witness(self, witness: Witness, callback: Callable[[], None]) -> None:

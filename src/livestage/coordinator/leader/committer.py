@@ -145,7 +145,8 @@ class Committer:
         if vote.step <= state.head:
             record = self._log.records.get(vote.step)
             if record is not None and vote.generation >= record.generation:
-                return self._check_vote(name, stage, vote, record)
+                is_same_spec = vote.spec_digest == record.spec.compute_digest()
+                return self._check_vote(name, stage, vote, record) if is_same_spec else []
         elif (
             vote.step <= min(state.last_step, state.head + self._context.job.pipeline_depth)
             and vote.generation == state.generation
@@ -244,6 +245,7 @@ class Committer:
         return [
             vote_check
             for vote_set in vote_sets
+            if vote_set.spec_digest == committed_set.spec_digest
             for stage, stage_votes in enumerate(vote_set.votes)
             for name, vote in stage_votes.items()
             if self._fleet.find_voter(name, vote) is not None
@@ -317,8 +319,6 @@ class Committer:
         return [result.state_digest for result in self._state.commits[self._state.head].results]
 
     def _check_vote(self, name: str, stage: int, vote: Vote, record: CommitRecord) -> list[VoteCheck]:
-        if vote.spec_digest != record.spec.compute_digest():
-            return []
         result, parent_digest = record.results[stage], self.get_state_digest(stage, vote.step - 1)
         if record.spec.is_sharded:
             result = replace(result, forward_output=b"")

@@ -275,7 +275,7 @@ class Fleet:
         )
         now = self._context.get_time()
         self._record_liveness(worker, now, has_last_view or has_newer_view, heartbeat.skipped_tick_count)
-        worker.review_time = now + self.get_review_interval() * (worker.member.role is Role.HOLDER)
+        worker.review_time = now + 2 * self.get_review_interval() * (worker.member.role is Role.HOLDER)
         if heartbeat.epoch == worker.member.epoch:
             self._record_report(worker, heartbeat)
         if heartbeat.counters.corruption_count > (previous.counters.corruption_count if previous else 0):

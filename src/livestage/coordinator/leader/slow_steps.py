@@ -1,5 +1,7 @@
 """Tells a step that is slow because of its batch from one that hangs on a server."""
 
+from collections.abc import Callable
+
 from livestage.coordinator.leader.fleet import StageWorkers
 from livestage.protocol.quorum import QUORUM_SIZE, get_servers
 from livestage.protocol.shards import StageAssignment
@@ -22,7 +24,7 @@ def is_step_slow(stage: StageWorkers, head: int, assignment: StageAssignment) ->
 
 
 def list_restarting_holders(
-    stage: StageWorkers, head: int, assignment: StageAssignment, previous: tuple[str, ...]
+    stage: StageWorkers, head: int, get_assignment: Callable[[], StageAssignment], previous: tuple[str, ...]
 ) -> tuple[bool, tuple[str, ...]]:
     """Return `View.is_step_slow`, and the holders that restart their calls.
 
@@ -32,6 +34,6 @@ def list_restarting_holders(
     slow = tuple(name for name, report in reports.items() if report.slow_step == head + 1)
     if not slow or any(report.hung_step == head + 1 for report in reports.values()):
         return False, slow
-    if not is_step_slow(stage, head, assignment):
+    if not is_step_slow(stage, head, get_assignment()):
         return False, ()
     return True, tuple(name for name in previous if name in slow)[:1] or slow[-1:]

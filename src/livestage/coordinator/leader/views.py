@@ -161,7 +161,10 @@ class Views:
         floor = self._state.progress.retention_floor
         previous = self._stages.get(index, _StageView())
         is_slow, restarting_holders = list_restarting_holders(
-            stage, self._state.head, self._assignments.get_next_assignment(index), previous.restarting_holders
+            stage,
+            self._state.head,
+            lambda: self._assignments.get_next_assignment(index),
+            previous.restarting_holders,
         )
         peers = tuple(_create_peer(w, floor) for w in order_replicas(stage, recent_head) + stage.learners)
         tied_name = self._effectiveness.tied_holders.get(index) if not self._context.job.is_sharded else None

@@ -94,6 +94,8 @@ class LocalLog:
         self.last_batch_step = 0
         self._target = _Target(-math.inf, 0, 0)
         """The oldest that this disk is not known to have reached."""
+        self._holders: tuple[object, set[str]] = (None, set())
+        """A membership, and the names of its holders."""
         self._unreachable_holders: tuple[str, ...] = ()
 
     def get_status(self) -> CoordinatorStatus:
@@ -157,8 +159,9 @@ class LocalLog:
 
     def handle_tick(self, has_caught_up: bool) -> None:
         log, state, head = self.access, self._copy.get_state(), self._copy.confirmed.head
-        holders = {member.name for member in state.members if member.role is Role.HOLDER}
-        self._unreachable_holders = tuple(sorted(holders.difference(self._peers.list_workers())))
+        if state.members is not self._holders[0]:
+            self._holders = (state.members, {m.name for m in state.members if m.role is Role.HOLDER})
+        self._unreachable_holders = tuple(sorted(self._holders[1].difference(self._peers.list_workers())))
         self.pending.handle_tick(state.tail)
         self.server.handle_tick()
         self.replica.log_reader.handle_tick()
