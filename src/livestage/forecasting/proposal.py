@@ -95,9 +95,10 @@ def propose_series(schema: Schema, layouts: Sequence[LayoutSample], notices: Not
     ]
     _check_counter_names(schema, {*schema.columns, *(name for table in tables for name in table.names)})
     kinds: dict[str, set[_Kind]] = {}
+    keys = {key for layout in layouts for key in layout.partition_keys}
     for table in tables:
         for name, kind in _decide_ids(
-            table, {n: _find_kind(table, n, schema) for n in table.names}, schema
+            table, {n: _find_kind(table, n, schema, n in keys) for n in table.names}, schema
         ).items():
             kinds.setdefault(name, set()).add(kind)
             if min(kinds[name]) < _Kind.VALUE and _Kind.VALUE in kinds[name]:
@@ -137,7 +138,7 @@ def _check_counter_names(schema: Schema, names: set[str]) -> None:
         )
 
 
-def _find_kind(table: Table, name: str, schema: Schema) -> _Kind:
+def _find_kind(table: Table, name: str, schema: Schema, is_partition_key: bool) -> _Kind:
     roles = schema.columns
     if name in (schema.id_columns or ()):
         return _Kind.ID
@@ -148,7 +149,7 @@ def _find_kind(table: Table, name: str, schema: Schema) -> _Kind:
         is_tag &= name != "measurement"  # InfluxDB's tags identify the device too.
         return _Kind.UNUSED if roles[name] is not Role.ID else _Kind.TAG if is_tag else _Kind.ID
     kind = _find_named_kind(table, name)
-    if kind in (_Kind.VALUE, _Kind.EMPTY) and schema.value_columns is not None:
+    if kind in (_Kind.VALUE, _Kind.EMPTY) and (is_partition_key or schema.value_columns is not None):
         kind = _Kind.LABEL
     return kind if kind in (_Kind.VALUE, _Kind.EMPTY) or schema.id_columns is None else _Kind.UNUSED
 

@@ -15,7 +15,7 @@ from livestage.protocol.records import REDUCTION_SIZE, Reduction, StageCommit, S
 from livestage.protocol.releases import Release, select_release
 from livestage.protocol.state import StateImage
 from livestage.storage.step_records import StepRecord
-from livestage.worker.actions import TaskFinished
+from livestage.worker.actions import PREEMPTED, TaskFinished
 from livestage.worker.context import StageContext
 from livestage.worker.pass_run import PassRun
 from livestage.worker.shard_work import ShardWork
@@ -122,7 +122,8 @@ class StepRun:
 
     def handle_task(self, event: TaskFinished) -> None:
         self.compute_s += event.duration_s
-        self._context.speed_meter.record_call(self.spec, event.task, event.duration_s)
+        if event.result is not PREEMPTED:
+            self._context.speed_meter.record_call(self.spec, event.task, event.duration_s)
         if self.shards is None or isinstance(event.task, BeginStep | LoadSum | ApplyUpdate):
             self.replay_s += event.duration_s
         match event.task:
@@ -132,7 +133,6 @@ class StepRun:
                 self._set_result(event.result)
             case _ if self.shards is not None:
                 self.shards.handle_task(event)
-                self._own_reduction = self.shards.reduction
             case RunPass() as task:
                 self._main.finish_pass(task, event.result)
             case FinishBackward():
@@ -146,12 +146,16 @@ class StepRun:
             self.start_task(task)
             if self._main.has_started_all:
                 self.start_task(FinishBackward())
+        if self._own_reduction is None and self.shards is not None and self.shards.has_all_sums:
+            self._own_reduction = self.shards.compute_reduction()
         if self._own_reduction is not None:
             self._pass_reductions(self._own_reduction)
         elif not self.spec.is_skipped:
             return
         has_total = self.commit is not None or self.outputs.is_complete(MAIN_STREAM)
-        is_complete = has_total and (self.shards is None or self.shards.is_finished)
+        is_complete = has_total and (
+            self.shards is None or (self.shards.has_loaded_sums and self.shards.is_finished)
+        )
         self.phase = RunPhase.COMPLETE if is_complete else RunPhase.COMPUTING
 
     def apply_update(self) -> None:
