@@ -48,9 +48,6 @@ class _Computations(Generic[Result]):
 
     def list_agreed_results(self, computation_count: int) -> list[Result]:
         """Even where one computation is enough, it is not if another contradicts it."""
-        if len(self.workers) == 1:
-            (result,) = self.workers
-            return [result] if self.count_servers(result) >= computation_count else []
         agreed = [
             result
             for result in self.workers
