@@ -2,7 +2,7 @@
 
 import mmap
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
 from livestage.protocol.digests import DIGEST_SIZE, Buffer, compute_digest
@@ -71,9 +71,9 @@ class StateDownload:
         self._read.add_source(source)
         self._reader.send_requests()
 
-    def remove_sources(self) -> None:
-        """Request nothing more until a source is added again."""
-        self._read.sources.clear()
+    def retain_sources(self, sources: Collection[str]) -> None:
+        """Request nothing more from the others, until they are added again."""
+        self._read.sources[:] = [source for source in self._read.sources if source in sources]
 
     def cancel(self) -> None:
         self._reader.remove_read(self._read)

@@ -23,6 +23,7 @@ from livestage.transfer.window import RateMeter, ReadPriority
 from livestage.worker.actions import DeleteFiles
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
+from livestage.worker.copy_relay import list_relays
 from livestage.worker.record_store import get_retained_bytes
 from livestage.worker.report import FileKind
 from livestage.worker.routing import list_replicas
@@ -217,6 +218,8 @@ class CatchUp:
 
     def _choose_priority(self, view: View, own: OwnState) -> ReadPriority:
         """A download yields only while its present rate meets the deadline, with slack."""
+        if view.is_copy_deferred:
+            return ReadPriority.BACKGROUND  # A queue on a relay's link would delay that one's requests.
         if view.is_urgent or view.has_learner_priority:
             return ReadPriority.CRITICAL
         if self._deadline < math.inf:
@@ -263,8 +266,10 @@ class CatchUp:
 
     def _use_offers(self, copy: StateCopy, view: View, own: OwnState, commits: CommitCache) -> None:
         for sender, offer in list(self._offers.items()):
-            if not copy.accepts_offers or (view.is_copy_deferred and copy.get_remaining_bytes()):
+            if not copy.accepts_offers:
                 return
+            if view.is_copy_deferred and copy.get_remaining_bytes() and sender not in list_relays(view):
+                continue
             if offer.version <= own.version:
                 del self._offers[sender]
             elif (digest := commits.fetch_state_digest(view, offer.version)) is not None:

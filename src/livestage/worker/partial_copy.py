@@ -146,6 +146,14 @@ class PartialCopy:
         digests[index] = header.descriptor.get_chunk_digest(index)
         self._outbox.start_task(WriteChunk(header, index, target))
 
+    def read_range(self, offset: int, length: int) -> memoryview | None:
+        """Return a copy of the range, since a later round can overwrite it, or `None` if it lacks a chunk."""
+        header, memory, digests = self._chunks
+        descriptor, stop = header.descriptor, min(offset + length, header.descriptor.size)
+        indexes = range(offset // descriptor.chunk_size, (stop - 1) // descriptor.chunk_size + 1)
+        has_chunks = all(digests[index] == descriptor.get_chunk_digest(index) for index in indexes)
+        return memoryview(bytes(memory[offset:stop])) if has_chunks else None
+
     def get_image(self) -> StateImage:
         descriptor = self.header.descriptor
         return StateImage(descriptor, self._chunks.memory[: descriptor.size])

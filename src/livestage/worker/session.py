@@ -23,8 +23,9 @@ from livestage.worker.catch_up import CatchUp, OwnState
 from livestage.worker.checkpointer import ReadCheckpoint, WriteCheckpoint
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
+from livestage.worker.copy_relay import CopyRelay, is_relayed
 from livestage.worker.gradient_server import GradientServer
-from livestage.worker.partial_copy import CopyTask
+from livestage.worker.partial_copy import CopyTask, PartialCopy
 from livestage.worker.pin_source import SpillTask
 from livestage.worker.publication import Publication
 from livestage.worker.record_fetcher import MAX_ATTEMPT_COUNT
@@ -50,6 +51,7 @@ class StageSession:
         self._builder = StageBuilder(context)
         self._keeper = StateKeeper(context, files)
         self._catch_up = CatchUp(context, self._reader)
+        self._relay = CopyRelay(context)
         self._backfill = Backfill(context, self._keeper.records, self._reader)
         self._rollback = RollbackLoader(context)
         self._inputs = StepInputs(context, self._keeper.records, self._reader, self._rollback)
@@ -100,6 +102,10 @@ class StageSession:
             case messages.PinRequest() | messages.PinRelease():
                 if isinstance(message, messages.PinRelease) or self._has_state_access(sender):
                     self._keeper.pins.handle_message(sender, message, self.view)
+                    if isinstance(message, messages.PinRequest) and (
+                        partial := self._get_relayed_copy(sender)
+                    ):
+                        self._relay.send_offer(sender, partial)
                     self._update_parts()
             case messages.PinResponse() if self._has_state_access(sender):
                 self._catch_up.handle_offer(sender, message)
@@ -257,6 +263,10 @@ class StageSession:
     def _has_state_access(self, peer: str) -> bool:
         return is_operator(peer) or any(member.name == peer for member in self.view.members)
 
+    def _get_relayed_copy(self, peer: str) -> PartialCopy | None:
+        copy = self._catch_up.copy
+        return copy.partial if copy and is_relayed(self.view) and not is_operator(peer) else None
+
     def _serve_range(self, peer: str, request: messages.ReadRequest) -> None:
         kind = request.kind if self._has_state_access(peer) else None
         if kind is messages.ObjectKind.STEP_RECORD:
@@ -272,6 +282,8 @@ class StageSession:
             self._context.outbox.start_task(ReadCheckpointRange(peer, request, path))
         elif self._rollback.is_target(request.digest):
             self._context.outbox.send(peer, self._rollback.read_range(request))
+        elif (partial := self._get_relayed_copy(peer)) and self._relay.serve_range(peer, request, partial):
+            pass
         elif (version := self._keeper.pins.handle_message(peer, request, self.view)) is not None:
             self.discard_corrupt_state(version)
 
@@ -309,6 +321,8 @@ class StageSession:
         version = NO_VERSION if self._catch_up.copy else self.get_durable_version()
         self._backfill.continue_backfill(view, version, keeper.checkpointer.base_version, self._commits)
         keeper.set_settled_state(stepper.version, stepper.image, stepper.last_replay_s)
+        for peer, request in self._relay.take_waiting_reads():
+            self._serve_range(peer, request)
         is_deferred = view.is_step_deferred and stepper.version >= view.head
         if self.get_durable_version() == NO_VERSION or self._catch_up.is_copy_active or is_deferred:
             self._inputs.stop(view)

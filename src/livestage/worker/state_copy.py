@@ -29,6 +29,7 @@ from livestage.transfer.reader import RangeReader
 from livestage.worker import partial_copy
 from livestage.worker.actions import DeleteFiles, TaskFinished
 from livestage.worker.context import StageContext
+from livestage.worker.copy_relay import list_relays
 from livestage.worker.partial_copy import CopiedChunks, CopyTask, PartialCopy
 from livestage.worker.report import FileKind
 
@@ -179,8 +180,13 @@ class StateCopy:
             self._release_pins()
         elif view.is_copy_deferred and self.get_remaining_bytes():
             if self._download is not None:
-                self._download.remove_sources()
+                self._download.retain_sources(list_relays(view))
                 self._keep_progress(view)
+            if self.accepts_offers and not self.is_receiving:
+                for name in list_relays(view):
+                    if self._outbox.now - self._request_times.get(name, -math.inf) >= TIMEOUTS.retry_s:
+                        self._request_times[name] = self._outbox.now
+                        self._outbox.send(name, PinRequest(self._context.stage, view.retention_floor))
         elif self.accepts_offers:
             self._request_pins(view)
 
@@ -225,6 +231,7 @@ class StateCopy:
         """A deferred copy keeps its version pinned, unless it has few chunks and the head has advanced."""
         if (
             view.head > self.version
+            and not self.is_receiving
             and self.get_remaining_bytes() > _MAX_DIRTY_FRACTION * self._context.state_bytes
         ):
             self._needs_new_version, self._version_sources = True, []

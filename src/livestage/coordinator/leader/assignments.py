@@ -39,6 +39,8 @@ class _StageWork:
     """Those that have reported in this step that their inputs do not arrive."""
     is_overdue: bool = False
     """It then keeps its further holders, also once their votes have confirmed every shard."""
+    had_one_holder: bool = False
+    """That one may be slow or behind, so the next two holders compute every shard too."""
 
 
 @dataclass(slots=True)
@@ -282,6 +284,9 @@ class Assignments:
                 work.is_overdue = True
             for shard, undecided_count in self._committer.undecided_counts.get(index, {}).items():
                 counts[shard] = max(counts[shard], QUORUM_SIZE + undecided_count)
+            work.had_one_holder |= len(stage.holders) == 1
+            if work.had_one_holder:
+                counts = [max(count, job.computations_per_shard + 1) for count in counts]
         if is_partly_reached := index in self.partly_reached_stages:
             counts = [max(count, count_hosts(holders)) for count in counts]
         connected = [w for w in holders if w.member.name not in work.cut_off_holders]

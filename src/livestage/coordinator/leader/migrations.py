@@ -245,6 +245,8 @@ class Migrations:
         holders = [
             worker for worker in stage.holders if worker.liveness.get_silent_s(now) < TIMEOUTS.demotion_s
         ]
+        if self._context.job.is_sharded and len(stage.get_live_holders()) == 1:
+            holders = stage.get_live_holders()  # The second learner must not share its link with the first.
         copies = [
             self._describe_copy(worker, holders) for worker in stage.learners if self._can_progress(worker)
         ]

@@ -115,6 +115,8 @@ class StagePlan:
         limit = len(self.sources) or sum(s.version >= roster.retention_floor for s in stranded)
         if len(self.sources) == 1 and not (self.sources[0].is_effective and self.sources[0].is_staying):
             limit = QUORUM_SIZE
+        elif len(self.sources) == 1 and roster.is_sharded:
+            limit = QUORUM_SIZE  # The second learner copies from the first.
         # A learner without a chunk costs its source nothing, so it counts half.
         lagging_count = sum(1 if server.written_bytes else 0.5 for server in self.lagging)
         return limit - copy_count - max(0, int(lagging_count) - MAX_LAGGING_LEARNERS)
