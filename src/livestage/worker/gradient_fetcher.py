@@ -32,6 +32,7 @@ from livestage.worker.context import StageContext
 from livestage.worker.link_probes import LinkProbes
 from livestage.worker.routing import get_shard_replica_index, rank_replicas
 from livestage.worker.step_outputs import StepOutputs
+from livestage.worker.stepper import Stepper
 
 
 class _Plan(NamedTuple):
@@ -69,11 +70,11 @@ class GradientFetcher:
         return any(self._probes.is_silent(name, now) for name in _group_parts(self._sources))
 
     def fetch_parts(
-        self, view: View, outputs: StepOutputs, slices: tuple[int, ...], discard_count: int
+        self, view: View, outputs: StepOutputs, slices: tuple[int, ...], stepper: Stepper
     ) -> None:
         """Request the pieces of `slices`, and the sums of all others."""
         spec, old = outputs.spec, self._plan
-        attempt = (view.generation, spec.step, discard_count)
+        attempt = (view.generation, spec.step, stepper.discard_count)
         if (step_assignment := view.get_assignment(spec.step)) is not None:
             assignment = step_assignment.own
         else:
@@ -82,9 +83,11 @@ class GradientFetcher:
         if plan == old:
             return
         groups: dict[GradientPart, tuple[str, ...]] = {}
+        # A committed step has no assignment, so polls show who has its pieces.
+        shard_sources = assignment.sources or ((),) * spec.shard_count * (not stepper.failed_attempt_count)
         for index in range(spec.slice_count):
             if index in slices:
-                groups |= {(shard, index): names for shard, names in enumerate(assignment.sources)}
+                groups |= {(shard, index): names for shard, names in enumerate(shard_sources)}
             else:
                 groups[SUM_SHARD, index] = assignment.get_reducers(index)
         replica_index, sources = get_shard_replica_index(view, assignment), {}

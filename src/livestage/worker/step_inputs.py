@@ -6,7 +6,8 @@ A holder takes the streams of the adjacent stages, and a learner takes step reco
 A holder that is cut off from an adjacent stage gets the streams through its own.
 
 In a sharded step, a holder also exchanges gradients with its stage, and needs only the sums once the step is
-committed. A member that gets neither those nor the step record computes all shards and sums itself.
+committed. A member that gets neither those nor the step record computes the sums itself, and the
+shards whose pieces no other member has. After a wrong result, it computes all shards.
 """
 
 import enum
@@ -24,6 +25,7 @@ from livestage.protocol.messages import (
     ReadResponse,
     View,
 )
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.batch_fetcher import BatchFetcher
@@ -36,6 +38,7 @@ from livestage.worker.record_fetcher import MAX_ATTEMPT_COUNT, RecordFetcher
 from livestage.worker.record_prefetcher import RecordPrefetcher
 from livestage.worker.record_store import RecordStore
 from livestage.worker.rollback_loader import RollbackLoader
+from livestage.worker.routing import list_replicas
 from livestage.worker.shard_work import Work
 from livestage.worker.step_outputs import STEP_SLOT_COUNT
 from livestage.worker.step_run import StepRun
@@ -134,7 +137,9 @@ class StepInputs:
             self.relay.request_inputs(view, run)
         for run in stepper.active_runs:
             if run.shards is not None:
-                is_awaited = all(map(run.outputs.is_complete, run.shards.work.shards[:1]))
+                is_awaited = run.step <= view.head or all(
+                    map(run.outputs.is_complete, run.shards.work.shards[:1])
+                )
                 self._gradients[run.outputs.get_slot(0)].handle_tick(is_awaited)
         if outbox.get_running_task(Lane.COMPUTE) is not None:
             self._busy_time = outbox.now
@@ -197,7 +202,11 @@ class StepInputs:
             work = Work(tuple(assignment.own.list_shards(name)), own_slices)
         elif run is stepper.run and run.commit is not None:
             if self.source is InputSource.BOTH and not run.shards.has_all_sums:
-                work = Work(shards, slices)
+                parts = run.outputs.parts
+                missing = tuple(s for s in shards if not all((s, index) in parts for index in slices))
+                # The first holders keep the order of the adjacent stages, and the others meet them halfway.
+                is_reversed = name in list_replicas(view.members)[QUORUM_SIZE:]
+                work = Work(missing[::-1] if is_reversed else missing, slices)
             elif 0 < view.rerun_step <= run.step:
                 work = Work(shards, needs_pieces=False)
         stepper.set_work(run, work, self._get_batch(run.spec))
@@ -211,7 +220,7 @@ class StepInputs:
             if run.shards is not None:
                 streams += [(run.step, shard) for shard in run.shards.list_running_shards()]
                 idle_fetchers.remove(fetcher := self._gradients[run.outputs.get_slot(0)])
-                fetcher.fetch_parts(view, run.outputs, run.shards.work.slices, stepper.discard_count)
+                fetcher.fetch_parts(view, run.outputs, run.shards.work.slices, stepper)
         for fetcher in idle_fetchers:
             fetcher.stop()
         self.streams.set_streams(view, stepper, streams)
