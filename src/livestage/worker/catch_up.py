@@ -218,8 +218,6 @@ class CatchUp:
 
     def _choose_priority(self, view: View, own: OwnState) -> ReadPriority:
         """A download yields only while its present rate meets the deadline, with slack."""
-        if view.is_copy_deferred:
-            return ReadPriority.LAGGING  # A queue on a relay's link would delay that one's requests.
         if view.is_urgent or view.has_learner_priority:
             return ReadPriority.CRITICAL
         if self._deadline < math.inf:

@@ -75,6 +75,8 @@ class StepInputs:
         self._progress: object = None
         self._progress_time = 0.0
         self._fallback_step = 0
+        self._urgent_head = 0
+        """The head when commits last waited for this learner. The survivor may lack the steps up to it."""
         self._reached_time = context.outbox.now
         self._busy_time = 0.0
         """When the executor last had a call to run."""
@@ -129,6 +131,8 @@ class StepInputs:
     def handle_tick(self, view: View, stepper: Stepper) -> None:
         self.streams.handle_tick(view)
         run, outbox = stepper.active_run, self._context.outbox
+        if view.is_urgent:
+            self._urgent_head = view.head
         if self.streams.has_reached_neighbors:
             self._reached_time = outbox.now
         # On a saturated link, answers are late too, and relayed streams would only add to the queue.
@@ -245,13 +249,14 @@ class StepInputs:
             self._progress, self._progress_time = progress, now
         # The sums of a committed sharded step come from the stage's own holders.
         has_usual_source = (uses_streams and not is_sharded) or bool(view.get_other_holders())
-        is_survivor = view.is_urgent or self.record_fetcher.is_refused_by_all(step, view.get_other_holders())
+        is_refused = self.record_fetcher.is_refused_by_all(step, view.get_other_holders())
         if (
             now - self._progress_time >= TIMEOUTS.silence_s
             or stepper.failed_attempt_count
             or not has_usual_source
             # A lagging survivor that lacked the previous step's record lacks this one too.
-            or (is_survivor and 0 < self._fallback_step == step - 1)
+            or ((view.is_urgent or is_refused) and 0 < self._fallback_step == step - 1)
+            or (is_refused and step <= self._urgent_head)
         ):
             self._fallback_step = step
         return InputSource.BOTH if step == self._fallback_step else usual_source
