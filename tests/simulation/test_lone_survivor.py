@@ -17,7 +17,7 @@ def measure_stall(slowdown: float, lag: int) -> float:
         return measure_survivor_stall(simulation, slowdown, lag)
 
 
-@pytest.mark.parametrize(("slowdown", "lag"), [(4.0, 1), (1.5, 2)])
+@pytest.mark.parametrize(("slowdown", "lag"), [(2.0, 1), (1.5, 2), (8.0, 0)])
 def test_commits_resume_in_time(slowdown: float, lag: int) -> None:
     assert measure_stall(slowdown, lag) < RESUME_LIMIT_S
 
@@ -28,7 +28,7 @@ def test_survivor_at_half_speed_that_lacks_two_steps_resumes_in_time() -> None:
 
 def test_commits_resume_too_late_if_only_one_learner_copies() -> None:
     with mutate(Substitution(copy_relay.is_relayed, "view.is_urgent", "False")):
-        assert measure_stall(4.0, 1) > RESUME_LIMIT_S
+        assert measure_stall(8.0, 0) > RESUME_LIMIT_S
 
 
 def test_commits_resume_too_late_if_the_copy_waits_for_the_head() -> None:

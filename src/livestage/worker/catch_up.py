@@ -23,11 +23,11 @@ from livestage.transfer.window import RateMeter, ReadPriority
 from livestage.worker.actions import DeleteFiles
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
-from livestage.worker.copy_relay import list_relays
+from livestage.worker.copy_relay import is_sharded, list_relays
 from livestage.worker.record_store import get_retained_bytes
 from livestage.worker.report import FileKind
 from livestage.worker.routing import list_replicas
-from livestage.worker.state_copy import CopyPhase, StateCopy, is_sharded
+from livestage.worker.state_copy import CopyPhase, StateCopy
 
 MAX_COPY_COUNT = 2
 """Copies that end without the worker reaching the head. One can be due to a fault that has since ended."""
@@ -266,7 +266,8 @@ class CatchUp:
         for sender, offer in list(self._offers.items()):
             if not copy.accepts_offers:
                 return
-            if view.is_copy_deferred and copy.get_remaining_bytes() and sender not in list_relays(view):
+            is_relayed = sender in list_relays(view) and copy.version in (NO_VERSION, offer.version)
+            if view.is_copy_deferred and copy.get_remaining_bytes() and not is_relayed:
                 continue
             if offer.version <= own.version:
                 del self._offers[sender]

@@ -13,9 +13,14 @@ _MAX_WAITING_READ_COUNT = 256
 """Older ones time out at their senders."""
 
 
+def is_sharded(view: View) -> bool:
+    """Commits then wait for nearly all holders, so a copy reads a small part from each."""
+    return view.head_commit is not None and view.head_commit.spec.is_sharded
+
+
 def is_relayed(view: View) -> bool:
     """Return whether the stage's deferred learners copy from those that are not deferred."""
-    return view.is_urgent and view.head_commit is not None and view.head_commit.spec.is_sharded
+    return view.is_urgent and is_sharded(view)
 
 
 def list_relays(view: View) -> list[str]:

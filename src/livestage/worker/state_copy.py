@@ -29,7 +29,7 @@ from livestage.transfer.reader import RangeReader
 from livestage.worker import partial_copy
 from livestage.worker.actions import DeleteFiles, TaskFinished
 from livestage.worker.context import StageContext
-from livestage.worker.copy_relay import list_relays
+from livestage.worker.copy_relay import is_sharded, list_relays
 from livestage.worker.partial_copy import CopiedChunks, CopyTask, PartialCopy
 from livestage.worker.report import FileKind
 
@@ -63,11 +63,6 @@ def is_chunk_round_faster(offer: PinResponse, version: int, dirty_bytes: int, by
         0, offer.version - version, offer.record_bytes, offer.step_compute_s, bytes_per_s
     )
     return offer.first_record_step > version + 1 or dirty_bytes / bytes_per_s < replay.work_s
-
-
-def is_sharded(view: View) -> bool:
-    """Commits then wait for nearly all holders, so a copy reads a small part from each."""
-    return view.head_commit is not None and view.head_commit.spec.is_sharded
 
 
 def find_surplus_sources(view: View) -> list[str]:
@@ -202,11 +197,8 @@ class StateCopy:
             if self._download is not None:
                 self._download.retain_sources(list_relays(view))
                 self._keep_progress(view)
-            if self.accepts_offers and not self.is_receiving:
-                for name in list_relays(view):
-                    if self._outbox.now - self._request_times.get(name, -math.inf) >= TIMEOUTS.retry_s:
-                        self._request_times[name] = self._outbox.now
-                        self._outbox.send(name, PinRequest(self._context.stage, view.retention_floor))
+            for name in list_relays(view) if self.accepts_offers and not self.is_receiving else ():
+                self._request_pin(name, view.retention_floor, TIMEOUTS.retry_s)
         elif self.accepts_offers:
             self._request_pins(view)
 
@@ -274,7 +266,7 @@ class StateCopy:
         """A deferred copy keeps its version pinned, unless it has few chunks and the head has advanced."""
         if (
             view.head > self.version
-            and not self.is_receiving
+            and not list_relays(view)
             and self.get_remaining_bytes() > _MAX_DIRTY_FRACTION * self._context.state_bytes
         ):
             self._needs_new_version, self._version_sources = True, []
