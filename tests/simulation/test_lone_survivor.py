@@ -33,4 +33,4 @@ def test_commits_resume_too_late_if_only_one_learner_copies() -> None:
 
 def test_commits_resume_too_late_if_the_copy_waits_for_the_head() -> None:
     with mutate(Substitution(StateCopy._request_pins, "if view.is_urgent else", "if False else")):
-        assert measure_stall(1.5, 2) > RESUME_LIMIT_S
+        assert measure_stall(2.0, 2) > RESUME_LIMIT_S
