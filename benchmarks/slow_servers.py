@@ -92,15 +92,15 @@ def stop_when_released(simulation: Simulation, node: Node) -> None:
         simulation.scheduler.call_later(1.0, stop_when_released, simulation, node)
 
 
-def measure_slowest_stage(simulation: Simulation, record: CommitRecord) -> float:
-    """Return the longest time of a leading holder for its shards. A median server's quarter batch is 1."""
-    cluster, spec, times = simulation.cluster, record.spec, [0.0]
+def measure_holder_times(simulation: Simulation, record: CommitRecord) -> dict[str, float]:
+    """Return each leading holder's time for its shards. A median server's quarter batch is 1."""
+    cluster, spec, times = simulation.cluster, record.spec, {}
     for stage in range(simulation.settings.shape.stage_count):
         assignment = cluster.get_leader().process.machine.node.leader.assignments.get_next_assignment(stage)
         for name in itertools.chain(*assignment.reducers):
             count = sum(len(get_shard_microbatches(spec, shard)) for shard in assignment.list_shards(name))
-            times.append(cluster.get_node(name).compute_slowdown * 4 * count / spec.microbatch_count)
-    return max(times)
+            times[name] = cluster.get_node(name).compute_slowdown * 4 * count / spec.microbatch_count
+    return times
 
 
 def measure_case(case: Case, seed: int) -> dict[str, float]:
@@ -108,9 +108,9 @@ def measure_case(case: Case, seed: int) -> dict[str, float]:
         cluster, scheduler, history = simulation.cluster, simulation.scheduler, simulation.history
         commit_times_s: list[float] = []
         history.commit_listeners.append(lambda _: commit_times_s.append(scheduler.now))
-        stage_times: list[float] = []
+        step_times: list[dict[str, float]] = []
         history.commit_listeners.append(
-            lambda record: stage_times.append(measure_slowest_stage(simulation, record))
+            lambda record: step_times.append(measure_holder_times(simulation, record))
         )
         counts: Counter[str] = Counter()
         cluster.network.observers[GradientPayload] = lambda _, __, message: counts.update(
@@ -137,12 +137,16 @@ def measure_case(case: Case, seed: int) -> dict[str, float]:
         holder_step_count = len(periods_s) * len(cluster.workers)
         gradient_mb = counts["gradient_bytes"] * cluster.network.payload_scale / 1e6
         events = scheduler.coverage - old_events
+        times = step_times[first_step:]
         return {
             "tokens/s": case.fleet.token_count / statistics.fmean(periods_s),
             "mean s": statistics.fmean(periods_s),
             "median s": statistics.median(periods_s),
             "second half s": settled_s,
-            "slowest stage, medians": statistics.fmean(stage_times[first_step:]),
+            "slowest stage, medians": statistics.fmean(max(step.values()) for step in times),
+            "the same, sustained": max(
+                statistics.fmean(step.get(node.name, 0.0) for step in times) for node in cluster.workers
+            ),
             "longest s": max(periods_s),
             "service s": statistics.median(simulation.service_times_s[first_step:]),
             "gradient MB/holder/step": gradient_mb / holder_step_count,

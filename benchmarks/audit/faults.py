@@ -1,6 +1,7 @@
 """Episodes of crashes, partitions, damaged disks and planned changes."""
 
 import contextlib
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -21,11 +22,13 @@ from livestage.testbed.disks import DiskMode
 from livestage.testbed.network import CLIENT_HOST
 
 DAMAGED_DISKS: tuple[DiskMode, ...] = ("empty", "stale", "corrupt")
+THROTTLE_PERIOD_S = 0.05
 
 
 class FaultEpisodes(FaultInjector):
     def list_episodes(self) -> list[tuple[str, Callable[[], None]]]:
         episodes = [self._crash_holders, self._crash_leader, self._change_fleet, self._lose_stage]
+        episodes += [self._slow_holders] if self._cluster.manifest.config.is_sharded else []
         episodes += [self._keep_one_holder, self._isolate_leader_with_clients, *[self._overlap_faults] * 3]
         return [(episode.__name__.lstrip("_"), episode) for episode in episodes]
 
@@ -39,6 +42,29 @@ class FaultEpisodes(FaultInjector):
                 kind, disk = self._random.choice(CRASH_KINDS), self._random.choice(DAMAGED_DISKS)
                 stack.enter_context(self._hold_fault(kind, [name], disk))
             self._wait_for_commits()
+
+    def _slow_holders(self) -> None:
+        """Let one holder of each stage run for a third of the time, and then also crash another."""
+        pairs = [self._random.sample(stage.holders, 2) for stage in self._get_status().stages]
+        slow_names, is_done = [pair[0] for pair in pairs], threading.Event()
+
+        def throttle_holders() -> None:
+            while not is_done.wait(THROTTLE_PERIOD_S / 3):
+                for name in slow_names:
+                    self._cluster.pause_node(name)
+                time.sleep(THROTTLE_PERIOD_S * 2 / 3)
+                for name in slow_names:
+                    self._cluster.resume_node(name)
+
+        with ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as stack:
+            stack.callback(executor.submit(throttle_holders).result)
+            stack.callback(is_done.set)
+            stack.enter_context(self._record_fault("slow", slow_names))
+            with self._require_progress("slow_holders", MAX_PLANNED_STALL_S):
+                time.sleep(10)
+            with self._require_progress("slow_crash", MAX_CRASH_STALL_S):
+                stack.enter_context(self._hold_fault("kill", pairs[0][1:]))
+                self._wait_for_commits()
 
     def _crash_leader(self) -> None:
         status = self._get_status()
