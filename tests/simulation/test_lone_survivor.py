@@ -27,7 +27,7 @@ def test_survivor_at_half_speed_that_lacks_two_steps_resumes_in_time() -> None:
 
 
 def test_commits_resume_too_late_if_only_one_learner_copies() -> None:
-    with mutate(Substitution(copy_relay.is_relayed, "view.is_urgent", "False")):
+    with mutate(Substitution(copy_relay.list_relays, "view.copy_relays", "()")):
         assert measure_stall(8.0, 0) > RESUME_LIMIT_S
 
 

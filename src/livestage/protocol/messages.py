@@ -292,6 +292,8 @@ class View(Message, frozen=True, kw_only=True):
     """Every holder of the stage is in a slow call of step `head + 1`, so only one restarts it."""
     is_copy_deferred: bool = False
     """The learner waits in its stage's copy queue, and keeps its chunks."""
+    copy_relays: tuple[tuple[str, str], ...] = ()
+    """A learner that copies, and a deferred one that copies from it."""
     is_step_deferred: bool = False
     """The stage's only holder runs no new step, whose streams would delay the copy that the commit awaits."""
     has_learner_priority: bool = False

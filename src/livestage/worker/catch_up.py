@@ -23,11 +23,11 @@ from livestage.transfer.window import RateMeter, ReadPriority
 from livestage.worker.actions import DeleteFiles
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
-from livestage.worker.copy_relay import is_sharded, list_relays
+from livestage.worker.copy_relay import list_relays
 from livestage.worker.record_store import get_retained_bytes
 from livestage.worker.report import FileKind
 from livestage.worker.routing import list_replicas
-from livestage.worker.state_copy import CopyPhase, StateCopy
+from livestage.worker.state_copy import CopyPhase, StateCopy, is_sharded
 
 MAX_COPY_COUNT = 2
 """Copies that end without the worker reaching the head. One can be due to a fault that has since ended."""

@@ -1,4 +1,4 @@
-"""Serves the chunks of a running copy to the learners that wait in the stage's copy queue.
+"""Serves the chunks of a running copy to the first learner in the stage's copy queue.
 
 A stage's only holder can send one copy in P4's 30 s. With shards, it would also have to compute all of them
 for the next commit, however slow it is. So two learners copy in a chain. See journal/lone-survivor.md.
@@ -13,19 +13,9 @@ _MAX_WAITING_READ_COUNT = 256
 """Older ones time out at their senders."""
 
 
-def is_sharded(view: View) -> bool:
-    """Commits then wait for nearly all holders, so a copy reads a small part from each."""
-    return view.head_commit is not None and view.head_commit.spec.is_sharded
-
-
-def is_relayed(view: View) -> bool:
-    """Return whether the stage's deferred learners copy from those that are not deferred."""
-    return view.is_urgent and is_sharded(view)
-
-
 def list_relays(view: View) -> list[str]:
     """Return the sources of a deferred learner."""
-    return [peer.name for peer in view.get_other_members() if not peer.is_holder and is_relayed(view)]
+    return [relay for relay, follower in view.copy_relays if follower == view.recipient]
 
 
 class CopyRelay:

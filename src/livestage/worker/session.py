@@ -23,7 +23,7 @@ from livestage.worker.catch_up import CatchUp, OwnState
 from livestage.worker.checkpointer import ReadCheckpoint, WriteCheckpoint
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
-from livestage.worker.copy_relay import CopyRelay, is_relayed
+from livestage.worker.copy_relay import CopyRelay
 from livestage.worker.gradient_server import GradientServer
 from livestage.worker.partial_copy import CopyTask, PartialCopy
 from livestage.worker.pin_source import SpillTask
@@ -269,7 +269,7 @@ class StageSession:
 
     def _get_relayed_copy(self, peer: str) -> PartialCopy | None:
         copy = self._catch_up.copy
-        return copy.partial if copy and is_relayed(self.view) and not is_operator(peer) else None
+        return copy.partial if copy and (self.view.recipient, peer) in self.view.copy_relays else None
 
     def _serve_range(self, peer: str, request: messages.ReadRequest) -> None:
         kind = request.kind if self._has_state_access(peer) else None

@@ -29,7 +29,7 @@ from livestage.transfer.reader import RangeReader
 from livestage.worker import partial_copy
 from livestage.worker.actions import DeleteFiles, TaskFinished
 from livestage.worker.context import StageContext
-from livestage.worker.copy_relay import is_sharded, list_relays
+from livestage.worker.copy_relay import list_relays
 from livestage.worker.partial_copy import CopiedChunks, CopyTask, PartialCopy
 from livestage.worker.report import FileKind
 
@@ -63,6 +63,11 @@ def is_chunk_round_faster(offer: PinResponse, version: int, dirty_bytes: int, by
         0, offer.version - version, offer.record_bytes, offer.step_compute_s, bytes_per_s
     )
     return offer.first_record_step > version + 1 or dirty_bytes / bytes_per_s < replay.work_s
+
+
+def is_sharded(view: View) -> bool:
+    """Commits then wait for nearly all holders, so a copy reads a small part from each."""
+    return view.head_commit is not None and view.head_commit.spec.is_sharded
 
 
 def find_surplus_sources(view: View) -> list[str]:

@@ -27,6 +27,7 @@ DIVERGENCE_FACTOR = 5
 PROGRESS_TIMEOUT_S = TIMEOUTS.trend_s
 URGENT_PROGRESS_TIMEOUT_S = 2.0
 """For a server's first attempt while P4's 30 s run."""
+MAX_RELAYED_COPY_S = 20.0
 _NO_PROGRESS = CopyProgress(0, 0, 0, NO_VERSION, (), CatchUpEstimate())
 
 
@@ -53,6 +54,8 @@ class Migration:
     is_unlinked: bool = False
     """The learner has a state, but no answer from an adjacent stage."""
     is_deferred: bool = False
+    follower: str | None = None
+    """The deferred learner that copies from this one."""
     exclusive_s: float = 0.0
     """For how long the stage's only holder has sent chunks to this learner first."""
 
@@ -114,6 +117,10 @@ class Migrations:
 
     def is_deferred(self, name: str) -> bool:
         return name in self.running and self.running[name].is_deferred
+
+    def list_relays(self, index: int) -> tuple[tuple[str, str], ...]:
+        names = (worker.member.name for worker in self._fleet.stages[index].learners)
+        return tuple((name, follower) for name in names if (follower := self.running[name].follower))
 
     def is_step_deferred(self, index: int) -> bool:
         stage = self._fleet.stages[index]
@@ -245,7 +252,7 @@ class Migrations:
         holders = [
             worker for worker in stage.holders if worker.liveness.get_silent_s(now) < TIMEOUTS.demotion_s
         ]
-        if self._context.job.is_sharded and len(stage.get_live_holders()) == 1:
+        if needs_relay := self._context.job.is_sharded and len(stage.get_live_holders()) == 1:
             holders = stage.get_live_holders()  # The second learner must not share its link with the first.
         copies = [
             self._describe_copy(worker, holders) for worker in stage.learners if self._can_progress(worker)
@@ -263,6 +270,13 @@ class Migrations:
             if name in deferred and not migration.is_deferred:
                 self._context.environment.log_event("copy_deferred", worker=name)
             migration.is_deferred = name in deferred
+            can_relay = needs_relay and running == {name} and self._has_time_to_relay(migration)
+            migration.follower = next(iter(deferred), None) if can_relay else None
+
+    def _has_time_to_relay(self, migration: Migration) -> bool:
+        """A follower's reads can delay a copy by a sixth. Its rate is known after `TIMEOUTS.demotion_s`."""
+        copy_s = migration.exclusive_s + migration.progress.estimate.copy_s
+        return migration.exclusive_s < TIMEOUTS.demotion_s or copy_s < MAX_RELAYED_COPY_S
 
     def _can_progress(self, worker: WorkerState) -> bool:
         is_behind = worker.version < self._state.head

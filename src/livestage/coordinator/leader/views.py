@@ -37,6 +37,7 @@ class _StageView(NamedTuple):
     is_short_of_holders: bool = False
     is_step_deferred: bool = False
     deferred_learners: tuple[str, ...] = ()
+    copy_relays: tuple[tuple[str, str], ...] = ()
     migration_version: int = 0
     """The newest of the stage. Its members confirm an exit by reporting a view that follows it."""
     probe: ReadinessProbe = ReadinessProbe()
@@ -175,6 +176,7 @@ class Views:
             stage.is_short_of_holders(),
             self._migrations.is_step_deferred(index),
             tuple(filter(self._migrations.is_deferred, (worker.member.name for worker in stage.learners))),
+            self._migrations.list_relays(index),
             max((w.member.migration_version for w in stage.learners + stage.former_members), default=0),
             self._context.readiness.get_stage_probe(index),
             _find_drain_deadline(stage),
@@ -234,6 +236,7 @@ class Views:
             rollback=None if stage is None else self._rollback,
             is_step_slow=own.is_step_slow,
             probe=own.probe,
+            copy_relays=own.copy_relays,
             is_step_deferred=own.is_step_deferred and role is Role.HOLDER,
             has_learner_priority=stage in self._priority_stages,
             drain_time_left_s=own.drain_deadline
