@@ -86,7 +86,7 @@ Seconds from the crash of nine of a stage's ten holders to the next commit, at 8
 
 Most of the gain is from [starting the copy at once](bugs/copy-waits-for-lagging-survivor.md). Not waiting for absent holders' sums, and polling at once for a committed shard's streams, added at most 0.3 s with the delay.
 
-The last row misses P4's 30 s. The survivor needs 12 s for each of three steps. The first learner has the state after 15 s, and could take over only the second. A commit needs two
+The last row missed P4's 30 s, until [two learners copied together](lone-survivor.md). The survivor needs 12 s for each of three steps. The first learner has the state after 15 s, and could take over only the second. A commit needs two
 computations of the third, and a second copy over the survivor's link ends at 29 s. A holder lacks two steps only if their sums did not reach it, since applying them takes a tenth of a period.
 
 ## Disk writes
