@@ -83,6 +83,19 @@ def test_leavers_of_a_paced_job_stay_for_the_stored_layouts() -> None:
         assert max(simulation.service_times_s) < two_shards_s + 0.05
 
 
+def test_slow_holder_gets_no_shard_that_was_sized_for_a_leaver() -> None:
+    with start_job(replace(PACED_FLEET, holder_count=5, period_s=3.0), server_count=10) as simulation:
+        holders = simulation.cluster.get_holders(0)
+        holders[0].compute_slowdown = 3.0
+        run_steps(simulation, 8)
+        simulation.service_times_s.clear()
+
+        drain_holders(simulation, holders[-1:], 120, 20)
+        run_steps(simulation, 8)
+
+        assert max(simulation.service_times_s) < max(simulation.service_times_s[-3:]) + TIMEOUTS.lag_s
+
+
 def test_leavers_of_an_idle_job_do_not_wait_for_the_stored_layouts() -> None:
     with start_job(PACED_FLEET, server_count=12) as simulation:
         simulation.scheduler.run_for(0.5)

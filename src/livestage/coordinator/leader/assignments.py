@@ -4,6 +4,7 @@ A step's assignment follows the stage's holders until the step can have started.
 """
 
 import functools
+import math
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -54,12 +55,12 @@ class _Candidates:
     ranking: dict[str, HolderSpeed] = field(default_factory=dict, compare=False)
     unmeasured: set[str] = field(default_factory=set, compare=False)
     """A holder's first shard takes about twice as long, so it leads only if a layout needs it."""
-    assignments: dict[tuple[int, int, int], StageAssignment] = field(default_factory=dict, compare=False)
-    """By the step's shard count, holder count and parity."""
+    assignments: dict[tuple[object, ...], StageAssignment] = field(default_factory=dict, compare=False)
+    """By the step's shard count, holder count, parity and departed holders."""
 
-    def list_leading_order(self, required_count: int, can_use_departing: bool = False) -> list[str]:
+    def list_leading_order(self, required_count: int, departed: Collection[str]) -> list[str]:
         """Return the measured holders of `ranking`, and further ones up to `required_count`."""
-        names = [name for name in self.ranking if can_use_departing or name not in self.departing]
+        names = [name for name in self.ranking if name not in departed]
         count = max(required_count, len(set(names) - self.unmeasured))
         return sorted(names, key=self.unmeasured.__contains__)[:count]
 
@@ -89,6 +90,8 @@ class Assignments:
         self._steps: dict[int, list[_StageWork]] = {}
         self._departure_times: dict[str, float] = {}
         """When placement last asked for each departing holder."""
+        self._last_steps: dict[str, int] = {}
+        """Of each departing holder, the last step whose layout was chosen with its speed."""
         self._is_blocked = False
         """No step can commit soon, so a holder's shard is no reason to keep it."""
         self._avoided_holders: dict[str, float] = {}
@@ -117,7 +120,10 @@ class Assignments:
         last_step = self._state.head + self._context.job.pipeline_depth
         count = self.layouts.count_holders(get_step_layout(self._state, last_step))
         return self.layouts.choose_layout(
-            [[item.ranking[n] for n in item.list_leading_order(count)] for item in self._candidates.values()]
+            [
+                [item.ranking[name] for name in item.list_leading_order(count, item.departing)]
+                for item in self._candidates.values()
+            ]
         )
 
     def find_needed_holders(self, stage: int) -> set[str]:
@@ -130,9 +136,9 @@ class Assignments:
 
     def estimate_departure_s(self) -> float:
         """Return the time until the steps end in which a holder that departs now can have a shard."""
-        steps, period_s = self._list_imminent_steps(), min(self._clock.step_period_s, TIMEOUTS.demotion_s)
-        stored_s = (steps[-1] - self._state.head) * period_s if steps else 0.0
-        return max(2 * (self._clock.step_latency_s or 0.0), stored_s)
+        job, latency_s = self._context.job, self._clock.step_latency_s or 0.0
+        period_s = min(self._clock.step_period_s, max(latency_s, TIMEOUTS.demotion_s))
+        return max(2 * latency_s, job.has_auto_layout * job.pipeline_depth * period_s)
 
     def _list_imminent_steps(self) -> range:
         """Return the unlisted steps whose layouts are stored, or the next one, unless the job is idle."""
@@ -146,7 +152,15 @@ class Assignments:
         return name in self._departure_times
 
     def request_departures(self, names: Collection[str]) -> None:
-        """Give `names` no work in steps that have not started, for as long as the request is repeated."""
+        """Give `names` no work in steps that have not started, for as long as the request is repeated.
+
+        A holder that has the time stays for the stored layouts, since a slower one would get its shard.
+        """
+        end_time = self._context.environment.get_unix_time() + self.estimate_departure_s()
+        self._last_steps = {name: step for name, step in self._last_steps.items() if self.is_departing(name)}
+        for name in names:
+            if (self._fleet.workers[name].member.drain_deadline or math.inf) > end_time:
+                self._last_steps.setdefault(name, self._state.head + self._context.job.pipeline_depth)
         self._departure_times |= dict.fromkeys(names, self._context.get_time())
 
     def handle_commit(self, record: CommitRecord) -> None:
@@ -255,9 +269,10 @@ class Assignments:
     def _plan_assignment(self, index: int, step: int) -> StageAssignment:
         job, candidates, shard_count = self._context.job, self._candidates[index], self.count_shards(step)
         holder_count = self.layouts.count_holders(get_step_layout(self._state, step))
-        if (key := (shard_count, holder_count, step % 2)) not in candidates.assignments:
+        departed = frozenset(name for name in candidates.departing if self._last_steps.get(name, 0) < step)
+        if (key := (shard_count, holder_count, step % 2, departed)) not in candidates.assignments:
             if job.has_auto_layout:
-                slots, slow = self._group_slots(candidates, holder_count)
+                slots, slow = self._group_slots(candidates, holder_count, departed)
             else:
                 holders = self._fleet.stages[index].holders
                 slots, slow = self._choose_slots(candidates.indexes, shard_count, holders, candidates.hosts)
@@ -267,13 +282,15 @@ class Assignments:
             )
         return candidates.assignments[key]
 
-    def _group_slots(self, candidates: _Candidates, holder_count: int) -> tuple[list[str], list[str]]:
+    def _group_slots(
+        self, candidates: _Candidates, holder_count: int, departed: Collection[str]
+    ) -> tuple[list[str], list[str]]:
         """Like `_choose_slots`, but holders of similar speeds share a shard, whose size is for that speed."""
         group_size = self._context.job.computations_per_shard
-        names = candidates.list_leading_order(holder_count)[:holder_count]
+        names = candidates.list_leading_order(holder_count, departed)[:holder_count]
         if len(names) < holder_count > group_size * MIN_AUTO_SHARD_COUNT:
             # The layout preceded the departure, and later ones are smaller.
-            names = candidates.list_leading_order(holder_count, can_use_departing=True)[:holder_count]
+            names = candidates.list_leading_order(holder_count, departed=())[:holder_count]
         replicas = zip(*list_groups(holder_count, group_size), strict=True)
         slots = [names[index] for replica in replicas for index in replica if index < len(names)]
         others = [name for name in candidates.ranking if name not in {*names, *candidates.departing}]
