@@ -2,6 +2,7 @@
 
 import sys
 import time
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -9,7 +10,9 @@ import typer
 from livestage.cli.options import ConfigOption, JsonOption, create_client
 from livestage.cli.output import escape_text, format_table, print_json, show_progress
 from livestage.client import Client, WaitTimeoutError
+from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.nodes import ClientConfig, WorkerConfig
 from livestage.protocol.status import DrainStatus
 from livestage.protocol.text import format_names
 
@@ -21,8 +24,21 @@ app = typer.Typer()
 
 @app.command()
 def drain_workers(
-    workers: Annotated[list[str], typer.Argument(metavar="WORKER...", help="Worker names.")],
+    workers: Annotated[list[str] | None, typer.Argument(metavar="[WORKER]...", help="Worker names.")] = None,
     config: ConfigOption = None,
+    zones: Annotated[
+        list[str] | None, typer.Option("--zone", help="Also all workers of this zone. Repeatable.")
+    ] = None,
+    node_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--self",
+            metavar="PATH",
+            exists=True,
+            help="Drain one worker with its own certificate. "
+            "PATH is its worker.toml, or a joined worker's data directory.",
+        ),
+    ] = None,
     deadline_s: Annotated[
         float, typer.Option("--deadline", min=0, metavar="SECONDS", help="When the servers will be taken.")
     ] = 60.0,
@@ -41,8 +57,15 @@ def drain_workers(
     """
     if is_cancel and is_dry_run:
         raise InvalidInputError("--cancel and --dry-run exclude each other")
-    workers = list(dict.fromkeys(workers))
-    with create_client(config) as client:
+    if (node_path is None) != bool(workers or zones):
+        raise InvalidInputError("expected worker names or --zone, or else only --self")
+    if node_path is None:
+        client = create_client(config)
+    else:
+        name, own_config = _load_own_config(node_path)
+        client, workers = Client(own_config), [name]
+    with client:
+        workers = list(dict.fromkeys([*(workers or ()), *_list_zone_workers(client, zones or [])]))
         if is_cancel:
             _cancel_drains(client, workers, is_json)
             return
@@ -61,6 +84,26 @@ def drain_workers(
             f"not safe to take after --deadline {deadline_s:g}: {format_names(remaining)}. "
             "The drain continues; stopping these servers now counts as a crash"
         )
+
+
+def _load_own_config(path: Path) -> tuple[str, ClientConfig]:
+    from livestage.provisioning.join import load_own_client_config
+
+    if joined := load_own_client_config(path):
+        return joined
+    config = load_config(path / "worker.toml" if path.is_dir() else path, WorkerConfig)
+    return config.name, ClientConfig(tls=config.tls, coordinators=config.coordinators)
+
+
+def _list_zone_workers(client: Client, zones: list[str]) -> list[str]:
+    workers = client.get_status().workers if zones else ()
+    known_zones = sorted({worker.zone for worker in workers} - {""})
+    for zone in zones:
+        if zone not in known_zones:
+            raise InvalidInputError(
+                f"--zone {zone!r}: no worker has it. The zones: {format_names(known_zones) or 'none'}"
+            )
+    return [worker.name for worker in workers if worker.zone in zones]
 
 
 def _cancel_drains(client: Client, workers: list[str], is_json: bool) -> None:

@@ -11,6 +11,7 @@ from livestage.executor.startup_drain import StartupDrain
 from livestage.protocol.errors import InvalidInputError
 
 if TYPE_CHECKING:
+    from livestage.provisioning.fleet_config import WorkerSettings
     from livestage.provisioning.join import JoinedWorker
     from livestage.worker.process import Service
 
@@ -53,7 +54,7 @@ def start_worker(
         Path, typer.Option("--service-account", help="With --pod: the directory of its credentials.")
     ] = Path("/var/run/secrets/kubernetes.io/serviceaccount"),
 ) -> None:
-    """Run one worker. SIGTERM drains it for up to drain_timeout_s. Logs are JSON lines on stderr."""
+    """Run one worker. SIGTERM drains it, and SIGHUP reloads its limits. Logs are JSON lines on stderr."""
     startup_drain = StartupDrain()
 
     from livestage.protocol.config_files import load_config
@@ -72,23 +73,38 @@ def start_worker(
         if any(value is not None for value in (token_path, name, data_directory, address)):
             raise InvalidInputError("--token-file, --name, --data-directory and --address need --join")
         config = config or Path("worker.toml")
-        worker_config = load_config(config / "worker.toml" if config.is_dir() else config, WorkerConfig)
+        path = config / "worker.toml" if config.is_dir() else config
+
+        def read_config() -> WorkerConfig:
+            return load_config(path, WorkerConfig)
+
     else:
-        from livestage.provisioning.fleet_config import WorkerSettings, check_worker_settings
         from livestage.provisioning.join import JoinedWorker
 
         if name is None or data_directory is None:
             raise InvalidInputError("--join needs --name and --data-directory")
         name = name.replace(".", "-")  # A Kubernetes node's name can be a DNS name.
-        settings = WorkerSettings() if config is None else load_config(config, WorkerSettings)
-        check_worker_settings(name, settings)
+        _load_settings(name, config)
         joined = JoinedWorker(coordinator_address, token_path, name, data_directory, address)
         if not joined.has_joined:
             startup_drain.set_timeout(0.0)  # The worker has no stage yet.
             _join_fleet(joined, name, data_directory)
-        worker_config = joined.create_config(settings)
+
+        def read_config() -> WorkerConfig:
+            return joined.create_config(_load_settings(name, config))
+
         services.append(lambda _, environment: joined.maintain_files(environment.log_event))
-    raise typer.Exit(run_worker(worker_config, startup_drain, services))
+    raise typer.Exit(run_worker(read_config, startup_drain, services))
+
+
+def _load_settings(name: str, path: Path | None) -> "WorkerSettings":
+    from livestage.protocol.config_files import load_config
+    from livestage.provisioning.fleet_config import WorkerSettings, check_hours, check_worker_settings
+
+    settings = WorkerSettings() if path is None else load_config(path, WorkerSettings)
+    check_worker_settings(name, settings)
+    check_hours(name, settings, WorkerSettings())
+    return settings
 
 
 def _join_fleet(joined: "JoinedWorker", name: str, data_directory: Path) -> None:

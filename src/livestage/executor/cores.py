@@ -1,4 +1,4 @@
-"""How many cores this process may use, how many a stage gains from, and the share of an inference process."""
+"""How many cores this process may use, and how many a stage gains from."""
 
 import math
 import os
@@ -9,14 +9,6 @@ from livestage.protocol.job import JobManifest
 
 MIN_STATE_BYTES_PER_THREAD = 32 << 20
 """A smaller stage loses more to thread hand-offs than it gains."""
-INFERENCE_NICE_INCREMENT = 8
-"""With only idle time, a saturated holder never finishes a refresh. See journal/fleet-inference.md."""
-
-
-def yield_to_training() -> None:
-    """Let the calling thread, and those that it starts, preempt no other and get 14% of a contended core."""
-    os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    os.nice(INFERENCE_NICE_INCREMENT)
 
 
 def count_usable_cores(root: Path = Path("/")) -> int:

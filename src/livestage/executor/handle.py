@@ -159,6 +159,7 @@ class ExecutorProcess:
     def __init__(self, template: ExecutorTemplate, stage: int, is_replaying: bool = False) -> None:
         """With `is_replaying`, every step is a committed one, so the fingerprint may differ."""
         self.ipc_s = 0.0
+        self._template = template
         self._decoder = msgspec.msgpack.Decoder(Reply)
         self._request_id = 0
         self._image: StateImage | None = None
@@ -229,9 +230,9 @@ class ExecutorProcess:
         for image_id in released_ids:
             del self._shared_images[image_id]
         external_count = max(0, len(SharedMemory.instances) - len(self._pooled_images))
-        sizes = tuple(map(len, payloads))
+        sizes, core_count = tuple(map(len, payloads)), self._template.core_count
         request = Request(
-            method, self._request_id, released_ids, external_count, piece_sizes=sizes, **arguments
+            method, self._request_id, released_ids, external_count, core_count, piece_sizes=sizes, **arguments
         )
         self._request_id += 1
         self._channel.send(self._free_slots[-1], msgspec.msgpack.encode(request), payloads, descriptors)

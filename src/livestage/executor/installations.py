@@ -28,11 +28,13 @@ class TemplateInstallations:
         revision: Revision | None,
         save_revision: Callable[[Revision], None],
         fixed_refusal: str | None,
+        has_idle_priority: bool = False,
     ) -> None:
         """Starts the template of `revision`. `fixed_refusal` applies to every revision."""
         self.current = revision
         self._manifest = manifest
         self._core_count = core_count
+        self._has_idle_priority = has_idle_priority
         self._save_revision = save_revision
         self._fixed_refusal = fixed_refusal
         self._saved_revision = revision
@@ -45,6 +47,12 @@ class TemplateInstallations:
         self._standbys: dict[tuple[Revision | None, int], ExecutorProcess] = {}
         """By revision and stage, the newest last."""
         self._is_trial_running = False
+
+    def set_core_count(self, core_count: int) -> None:
+        with self._lock:
+            self._core_count = core_count
+            for template in self._templates.values():
+                template.core_count = core_count
 
     def select_revisions(
         self, current: Revision | None, proposal: Proposal | None, retains_earlier: bool
@@ -143,7 +151,9 @@ class TemplateInstallations:
     def _start_template(self, revision: Revision | None, should_fork: bool = False) -> None:
         try:
             manifest = apply_revision(self._manifest, revision)
-            self._templates[revision] = ExecutorTemplate(manifest, self._core_count, should_fork=should_fork)
+            self._templates[revision] = ExecutorTemplate(
+                manifest, self._core_count, should_fork=should_fork, has_idle_priority=self._has_idle_priority
+            )
         except LivestageError as error:
             raise TemplateRefusalError(str(error)) from error
 

@@ -11,7 +11,7 @@ from livestage.storage.memory import call_libc
 
 STACK_DUMP_SIGNAL = signal.SIGUSR2
 """Makes an executor write its stack and exit."""
-DRAIN_SIGNALS = (signal.SIGTERM, signal.SIGINT)
+WORKER_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 _PR_SET_PDEATHSIG = 1
 
 
@@ -22,29 +22,29 @@ def exit_with_parent(parent_pid: int) -> None:
         os._exit(1)
 
 
-def ignore_drain_signals() -> None:
+def ignore_worker_signals() -> None:
     """A terminal or a supervisor can signal all of a worker's processes, and a drain needs the executor."""
-    for number in DRAIN_SIGNALS:
+    for number in WORKER_SIGNALS:
         signal.signal(number, lambda *_: None)  # The programs that a model starts would inherit SIG_IGN.
         signal.siginterrupt(number, False)
-    os.register_at_fork(after_in_child=_restore_drain_signals)
-    signal.pthread_sigmask(signal.SIG_UNBLOCK, DRAIN_SIGNALS)
+    os.register_at_fork(after_in_child=_restore_worker_signals)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, WORKER_SIGNALS)
 
 
-def _restore_drain_signals() -> None:
+def _restore_worker_signals() -> None:
     """Model code must be able to terminate a process that it forks."""
-    for number in DRAIN_SIGNALS:
+    for number in WORKER_SIGNALS:
         signal.signal(number, signal.SIG_DFL)
 
 
 def fork_child(run_child: Callable[[], None]) -> int:
     """Call `run_child` in a new process, which dies with the calling thread. Return its process id.
 
-    `DRAIN_SIGNALS` are blocked in that process until it calls `ignore_drain_signals`.
+    `WORKER_SIGNALS` are blocked in that process until it calls `ignore_worker_signals`.
     """
     parent_pid = os.getpid()
     sys.stdout.flush()
-    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, DRAIN_SIGNALS)
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, WORKER_SIGNALS)
     try:
         if (pid := os.fork()) == 0:
             run_as_child(parent_pid, run_child)

@@ -55,6 +55,7 @@ class Request(Struct, frozen=True, array_like=True):
     """The images that the worker no longer references."""
     external_image_count: int
     """The worker's images outside this executor's pool."""
+    core_count: int
     index: int = 0
     spec: ReleaseSpec | None = None
     total: Reduction | None = None

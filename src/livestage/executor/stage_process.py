@@ -18,13 +18,14 @@ import msgspec
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.executor_factory import create_stage_executor
 from livestage.compute.inference import InferenceExecutor
+from livestage.compute.numerics import activate_profile, get_core_count
 from livestage.compute.state.images import ImagePool, export_memory, find_shared_memory
 from livestage.compute.state.update_trial import try_update
 from livestage.executor.activation_reserve import ActivationReserve
 from livestage.executor.channel import Channel, ChannelClosedError, Envelope
-from livestage.executor.cores import yield_to_training
-from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_drain_signals
+from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_worker_signals
 from livestage.executor.messages import PRESERVED_ERRORS, Failure, ImageReference, Reply, Request
+from livestage.executor.priority import yield_to_training
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError
 from livestage.protocol.executors import TemplateRefusalError
@@ -51,7 +52,7 @@ def run_executor(
     stack_writer: int,
 ) -> None:
     """Return when the worker closes `channel`. A crash or an interruption writes to `stack_writer`."""
-    ignore_drain_signals()
+    ignore_worker_signals()
     faulthandler.enable(stack_writer)
     faulthandler.register(STACK_DUMP_SIGNAL, stack_writer, chain=True)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A dump of several images would delay the exit.
@@ -94,6 +95,8 @@ class _StageServer:
         if is_preempted:
             return Reply(is_preempted=True), b"", []
         try:
+            if request.core_count != get_core_count():
+                activate_profile(request.core_count)
             reply, payload, descriptors = self._call_method(request, envelope)
             if len(payload) > frames.MAX_PAYLOAD_BYTES:  # No peer could receive it, so the step must fail.
                 raise InvalidInputError(

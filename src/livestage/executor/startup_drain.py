@@ -1,4 +1,4 @@
-"""Handles SIGTERM until a worker's event loop does. It is loaded first, so it has no slow imports."""
+"""Handles SIGTERM and SIGHUP until a worker's event loop does. It is loaded first, with no slow imports."""
 
 import os
 import signal
@@ -14,7 +14,9 @@ class StartupDrain:
     def __init__(self) -> None:
         self._signal_time: float | None = None
         self._timeout_s: float | None = None
+        self.is_reload_requested = False
         signal.signal(signal.SIGTERM, self._handle_signal)
+        signal.signal(signal.SIGHUP, self._request_reload)
 
     def set_timeout(self, timeout_s: float) -> None:
         """Exit the process `timeout_s` after the first SIGTERM, unless `finish_startup` is called by then."""
@@ -26,6 +28,9 @@ class StartupDrain:
         if (remaining_s := self._get_remaining_s()) is not None:
             signal.setitimer(signal.ITIMER_REAL, 0)
         return remaining_s
+
+    def _request_reload(self, *_: object) -> None:
+        self.is_reload_requested = True
 
     def _handle_signal(self, *_: object) -> None:
         if self._signal_time is None:

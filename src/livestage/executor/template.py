@@ -18,7 +18,7 @@ import msgspec
 
 from livestage.executor.channel import create_socket_pair
 from livestage.executor.hash_seed import has_hash_seed
-from livestage.executor.lifetime import DRAIN_SIGNALS, describe_exit_code, fork_child
+from livestage.executor.lifetime import WORKER_SIGNALS, describe_exit_code, fork_child
 from livestage.executor.messages import PING
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.hash_seed import HASH_SEED_VARIABLE, get_job_hash_seed
@@ -63,6 +63,7 @@ class ExecutorTemplate:
         *,
         should_fork: bool = False,
         should_restart: bool = True,
+        has_idle_priority: bool = False,
     ) -> None:
         """`should_fork` shares the caller's imports with the first process, if its hash seed fits the job.
 
@@ -71,7 +72,9 @@ class ExecutorTemplate:
         """
         self._should_restart = should_restart
         self._manifest = manifest
-        self._core_count = core_count
+        self.core_count = core_count
+        """A change applies to each executor from its next call."""
+        self._has_idle_priority = has_idle_priority
         self._lock = threading.Lock()
         self._exit_code: int | None = None
         self._result = b""
@@ -117,7 +120,8 @@ class ExecutorTemplate:
                 self._replace_process()
             self._first_request_time = min(self._first_request_time, time.monotonic())
             with contextlib.suppress(ConnectionError):  # The executor's first call reports the exit.
-                socket.send_fds(self._control, [b"%d %d" % (stage, is_replaying)], descriptors)
+                request = b"%d %d %d" % (stage, is_replaying, self._has_idle_priority)
+                socket.send_fds(self._control, [request], descriptors)
 
     def close(self) -> None:
         """Kill the process, and with it all its executors."""
@@ -177,12 +181,12 @@ class ExecutorTemplate:
             gc.disable()  # Collections would take a fifth of the imports' time.
             from livestage.executor.template_process import run_template  # This imports PyTorch.
 
-            run_template(child_control, self._manifest, self._core_count)
+            run_template(child_control, self._manifest, self.core_count)
 
         return fork_child(run_child)
 
     def _spawn_process(self, child_control: socket.socket) -> int:
-        arguments = map(str, (os.getpid(), _CONTROL_DESCRIPTOR, self._core_count, COMPUTE_VERSION))
+        arguments = map(str, (os.getpid(), _CONTROL_DESCRIPTOR, self.core_count, COMPUTE_VERSION))
         interpreter = find_other_interpreter(self._manifest.config)
         environment = os.environ | {HASH_SEED_VARIABLE: get_job_hash_seed(self._manifest.fingerprint)}
         if interpreter is None:
@@ -201,5 +205,5 @@ class ExecutorTemplate:
                     (os.POSIX_SPAWN_DUP2, manifest_file.fileno(), 0),
                     (os.POSIX_SPAWN_DUP2, child_control.fileno(), _CONTROL_DESCRIPTOR),
                 ],
-                setsigmask=DRAIN_SIGNALS,
+                setsigmask=WORKER_SIGNALS,
             ).result()

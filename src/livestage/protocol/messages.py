@@ -111,7 +111,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     refusal: str | None
     """Why this worker cannot run the job: the fingerprint probe that differs."""
     drain_remaining_s: float | None
-    """Set after SIGTERM: the time until the process exits."""
+    """Set while the worker asks for its own drain, as after SIGTERM: the time until the deadline."""
     term: int
     view_sequence: int
     """With `term`, identifies the last view received."""
@@ -160,6 +160,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """The ticks since the previous heartbeat at which none was due."""
     proposal_result: ProposalResult | None = None
     rollback: RollbackReport | None = None
+    is_drain_lasting: bool = False
+    """The drain has another reason than SIGTERM, so it is no restart that the stage should wait for."""
     uptime_s: Annotated[float, Meta(ge=0)] = 0.0
     """Since the process started. 0 once it has a view, since only its registration needs it."""
     passed_probe: ReadinessProbe = ReadinessProbe()

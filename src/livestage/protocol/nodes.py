@@ -24,9 +24,13 @@ PACKET_PADDING = "0" * 1500
 """Fills a packet, so that a link which loses only large ones, as with a wrong MTU, fails a liveness check."""
 DEFAULT_RESTART_TIME_S = 30.0
 MAX_WORKER_COUNT = 2000
+MAX_CORE_COUNT = 1024
 MAX_ZONE_LENGTH = 64
 """In bytes of UTF-8."""
 MAX_BANDWIDTH_MBPS = 1e9
+Priority = Literal["idle", "normal"]
+Dscp = Annotated[int, Meta(ge=0, le=63)]
+DrainLead = Annotated[float, Meta(ge=0, le=86400)]
 
 
 class _Config(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -99,3 +103,10 @@ class WorkerConfig(NodeConfig, frozen=True, kw_only=True):
     Raise it to spare disks that wear out: 60 writes a third to half of the checkpoints. P4
     needs the default. See journal/restart-time.md.
     """
+    priority: Priority = "idle"
+    """Of the executors and of checkpoint writes, against other processes. See journal/giving-way.md."""
+    dscp: Dscp = 0
+    unavailable_hours: tuple[str, ...] = ()
+    time_zone: str | None = None
+    drain_lead_s: DrainLead | None = None
+    """How long before `unavailable_hours` the drain starts. By default, from the size of the state."""

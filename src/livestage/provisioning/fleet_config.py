@@ -13,9 +13,13 @@ from livestage.protocol.nodes import (
     MAX_WORKER_COUNT,
     MAX_ZONE_LENGTH,
     CoordinatorEndpoint,
+    DrainLead,
+    Dscp,
     NodeName,
+    Priority,
     StoreConfig,
 )
+from livestage.storage.unavailable_hours import UnavailableHours
 
 Host = Annotated[
     str, Meta(pattern=r"^([A-Za-z0-9][A-Za-z0-9._-]{0,252}|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:]*)\Z")
@@ -69,6 +73,11 @@ class WorkerSettings(_Table, frozen=True, kw_only=True):
     max_bandwidth_mbps: Annotated[float, Meta(gt=0)] | None = None
     max_disk_mb: Annotated[float, Meta(gt=0)] | None = None
     restart_time_s: Annotated[float, Meta(gt=0, le=3600)] | None = None
+    priority: Priority | None = None
+    dscp: Dscp | None = None
+    unavailable_hours: tuple[str, ...] | None = None
+    time_zone: str | None = None
+    drain_lead_s: DrainLead | None = None
 
 
 class FleetWorker(WorkerSettings, frozen=True, kw_only=True):
@@ -131,6 +140,7 @@ def validate_fleet(fleet: FleetConfig) -> None:
     check_worker_settings("worker_defaults", fleet.worker_defaults)
     for worker in fleet.workers:
         check_worker_settings(worker.name, worker)
+        check_hours(worker.name, worker, fleet.worker_defaults)
 
 
 def check_worker_settings(name: str, settings: WorkerSettings) -> None:
@@ -145,6 +155,16 @@ def check_worker_settings(name: str, settings: WorkerSettings) -> None:
             f"{name}: max_bandwidth_mbps = {settings.max_bandwidth_mbps}: "
             f"expected at most {MAX_BANDWIDTH_MBPS:g}; omit it for no cap"
         )
+
+
+def check_hours(name: str, settings: WorkerSettings, defaults: WorkerSettings) -> None:
+    periods = defaults.unavailable_hours if settings.unavailable_hours is None else settings.unavailable_hours
+    try:
+        UnavailableHours(
+            periods or (), defaults.time_zone if settings.time_zone is None else settings.time_zone
+        )
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{name}: {error}") from None
 
 
 def _check_unique(field: str, values: Iterable[str]) -> None:

@@ -24,7 +24,7 @@ from livestage.protocol.config_files import load_manifest
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.manifest_file import encode_manifest
-from livestage.protocol.nodes import CoordinatorEndpoint, TlsConfig, WorkerConfig, split_address
+from livestage.protocol.nodes import ClientConfig, CoordinatorEndpoint, TlsConfig, WorkerConfig, split_address
 from livestage.provisioning.fleet_config import WorkerSettings, join_address
 from livestage.provisioning.tokens import JoinToken, get_certificate_name
 from livestage.storage.files import LocalFileSystem, write_file_atomically
@@ -42,6 +42,7 @@ T = TypeVar("T")
 REFRESH_INTERVAL_S = 60.0
 RETRY_INTERVAL_S = 2.0
 REQUEST_TIMEOUT_S = 10.0
+_DIRECTORY_NAME = "credentials"
 _AUTHORITY_NAME = "authority.crt"
 _CREDENTIALS_NAME = "node.pem"
 """The certificates and the key, so that they change at once. A first join writes it last."""
@@ -74,7 +75,7 @@ class JoinedWorker:
         self._token_path = token_path
         self._name = name
         self._data_directory = data_directory.absolute()
-        self._directory = self._data_directory / "credentials"
+        self._directory = self._data_directory / _DIRECTORY_NAME
         LocalFileSystem(self._data_directory)  # Creates it with mode 0700.
         self._file_system = LocalFileSystem(self._directory)
         self._tls = _get_tls_paths(self._directory)
@@ -83,7 +84,7 @@ class JoinedWorker:
         if self.has_joined:
             try:
                 stored_name = get_certificate_name(Path(self._tls.certificate).read_bytes())
-                self._addresses += [item.api_address for item in self._read_coordinators()]
+                self._addresses += [item.api_address for item in _read_coordinators(self._directory)]
             except (OSError, ValueError, msgspec.DecodeError) as error:
                 raise InvalidInputError(
                     f"{self._directory} is damaged: {error}. Delete it to join again"
@@ -102,7 +103,7 @@ class JoinedWorker:
             manifest=str(self._directory / _MANIFEST_NAME),
             data_directory=str(self._data_directory),
             tls=self._tls,
-            coordinators=self._read_coordinators(),
+            coordinators=_read_coordinators(self._directory),
             **{key: value for key, value in msgspec.structs.asdict(settings).items() if value is not None},
         )
 
@@ -178,10 +179,6 @@ class JoinedWorker:
         if not path.exists() or path.read_bytes() != content:
             await asyncio.to_thread(write_file_atomically, self._file_system, name, [content])
 
-    def _read_coordinators(self) -> tuple[CoordinatorEndpoint, ...]:
-        content = (self._directory / _COORDINATORS_NAME).read_bytes()
-        return msgspec.json.decode(content, type=tuple[CoordinatorEndpoint, ...])
-
     async def _send_request(
         self, tls: TlsConfig, method: str, path: str, body: bytes | None, response_type: type[T]
     ) -> T:
@@ -247,6 +244,20 @@ async def _send_to_coordinator(
             ) as response,
         ):
             return response.status, await response.read()
+
+
+def load_own_client_config(data_directory: Path) -> tuple[str, ClientConfig] | None:
+    """Return the name and the credentials of the worker that has joined in `data_directory`, if any."""
+    directory = data_directory / _DIRECTORY_NAME
+    if not (directory / _CREDENTIALS_NAME).exists():
+        return None
+    config = ClientConfig(tls=_get_tls_paths(directory), coordinators=_read_coordinators(directory))
+    return get_certificate_name((directory / _CREDENTIALS_NAME).read_bytes()), config
+
+
+def _read_coordinators(directory: Path) -> tuple[CoordinatorEndpoint, ...]:
+    content = (directory / _COORDINATORS_NAME).read_bytes()
+    return msgspec.json.decode(content, type=tuple[CoordinatorEndpoint, ...])
 
 
 def _get_tls_paths(directory: Path) -> TlsConfig:

@@ -103,8 +103,12 @@ class LocalCluster:
         self._job = job
         self._link_mbps = [link_mbps] * worker_count if isinstance(link_mbps, int | float) else link_mbps
         self._is_loopback = is_loopback or link_mbps is None
+        worker_settings = worker_settings or WorkerSettings()
+        # Idle executors would starve behind this host's other nodes, and leave their node's process group.
         self._worker_settings = replace(
-            worker_settings or WorkerSettings(), host_worker_count=max(1, worker_count)
+            worker_settings,
+            host_worker_count=max(1, worker_count),
+            priority=worker_settings.priority or "normal",
         )
         self._stopped_nodes = set(stopped_nodes)
         self.revoked_names: set[str] = set()

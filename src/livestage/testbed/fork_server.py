@@ -15,6 +15,7 @@ import signal
 import sys
 import time
 import traceback
+from functools import partial
 from multiprocessing.connection import Connection
 from typing import Literal, NoReturn
 
@@ -82,7 +83,7 @@ def _run_node(request: SpawnRequest) -> int:
         os.chdir(os.path.dirname(request.config_path))
         os.execvp("etcd", ["etcd", "--config-file", request.config_path])
     if request.kind == "worker":
-        return run_worker(load_config(request.config_path, WorkerConfig), StartupDrain())
+        return run_worker(partial(load_config, request.config_path, WorkerConfig), StartupDrain())
     time.monotonic = inspect.unwrap(time.monotonic)  # A deployed coordinator has no guards for model code.
     return run_coordinator(load_config(request.config_path, CoordinatorConfig))
 

@@ -90,6 +90,11 @@ class AsyncioEnvironment:
         """Accept connections at `host:port`, or at `listen_host` and that port. Return the bound port."""
         return self._network.listen(address, listen_host)
 
+    def set_traffic_limits(self, max_bandwidth_mbps: float | None, dscp: int) -> None:
+        """They apply to open connections too."""
+        self._network.set_bandwidth_limit(max_bandwidth_mbps)
+        self._network.set_dscp(dscp)
+
     def defer_worker_reads(self) -> None:
         """Read later connections of workers with a lower priority than all other events."""
         self._network.read_scheduler = ReadScheduler(self.run_callback)

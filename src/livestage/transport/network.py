@@ -80,8 +80,8 @@ class Network:
         self._is_client = is_client
         self.run_callback = run_callback
         self.bulk_gate = BulkGate(run_callback)
-        self.send_limiter = RateLimiter(max_bandwidth_mbps, run_callback) if max_bandwidth_mbps else None
-        self.receive_limiter = RateLimiter(max_bandwidth_mbps, run_callback) if max_bandwidth_mbps else None
+        self.set_bandwidth_limit(max_bandwidth_mbps)
+        self._dscp = 0
         self.ciphertext_buffer = memoryview(bytearray(SYSTEM_CALL_BYTES))
         self.plaintext_buffer = memoryview(bytearray(TLS_RECORD_BYTES))
         self._loop = asyncio.get_running_loop()
@@ -114,6 +114,16 @@ class Network:
         self._sweep_timer = self._loop.call_later(
             SWEEP_INTERVAL_S, self.run_callback, self._sweep_connections
         )
+
+    def set_bandwidth_limit(self, rate_mbps: float | None) -> None:
+        """The previous limiters still grant the turns that connections have requested from them."""
+        self.send_limiter = RateLimiter(rate_mbps, self.run_callback) if rate_mbps else None
+        self.receive_limiter = RateLimiter(rate_mbps, self.run_callback) if rate_mbps else None
+
+    def set_dscp(self, dscp: int) -> None:
+        self._dscp = dscp
+        for connection in self._states:
+            sockets.mark_packets(connection.socket, dscp)
 
     def listen(self, address: str, listen_host: str | None) -> int:
         """Accept connections, and return the port."""
@@ -472,6 +482,8 @@ class Network:
             self._log_problem("accept_failed", "", f"{len(self._unestablished)} pending handshakes")
 
     def _open_connection(self, stream: TlsStream, state: ConnectionState) -> Connection:
+        if self._dscp:
+            sockets.mark_packets(stream.socket, self._dscp)
         connection = Connection(self, stream, Channel.LIVE if state.link is None else state.link.channel)
         if self.read_scheduler is not None:
             connection.set_read_scheduler(self.read_scheduler)

@@ -72,6 +72,13 @@ def tune_socket(tcp_socket: socket.socket, channel: Channel) -> None:
             tcp_socket.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
+def mark_packets(tcp_socket: socket.socket, dscp: int) -> None:
+    """An IPv6 socket needs both options, since its peer can have an IPv4 address."""
+    tcp_socket.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, dscp << 2)
+    if tcp_socket.family == socket.AF_INET6:
+        tcp_socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, dscp << 2)
+
+
 def limit_unsent_bytes(tcp_socket: socket.socket, size: int) -> None:
     tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size)
 

@@ -91,6 +91,10 @@ class TimerFired(NamedTuple):
     callback: Callable[[], None]
 
 
+SIGNAL_REASON = "signal"
+"""Only a drain with this reason ends the process."""
+
+
 class DrainRequested(NamedTuple):
     reason: str
     timeout_s: float | None

@@ -22,13 +22,14 @@ class NeighborLink(Protocol):
     def list_answering_holders(self, start_time: float) -> list[str]: ...
 
 
-@dataclass(frozen=True)
+@dataclass
 class StageContext:
     outbox: Outbox
     report: Report
     manifest: JobManifest
     """The initial one."""
     config: WorkerConfig
+    """A reload replaces it."""
     stage: int
     coordinator_names: Sequence[str]
     neighbor_links: list[NeighborLink] = field(default_factory=list)
@@ -53,7 +54,7 @@ class StageContext:
     def state_bytes(self) -> int:
         return self.manifest.stages[self.stage].state_bytes
 
-    @cached_property
+    @property
     def spare_disk_bytes(self) -> float:
         """What `max_disk_mb` leaves beside two checkpoints."""
         return (self.config.max_disk_mb or float("inf")) * 1e6 - 2 * self.state_bytes

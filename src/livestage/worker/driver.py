@@ -17,6 +17,7 @@ from livestage.storage.witness_file import read_witness
 from livestage.storage.worker_disk import open_worker_disk
 from livestage.worker import actions
 from livestage.worker.actions import Action, ComputeTask, DiskTask, Event, StopExecutor, Task, TaskFinished
+from livestage.worker.drain_schedule import DrainSchedule
 from livestage.worker.inference_server import INFERENCE_MESSAGE_TYPES, InferenceServer
 from livestage.worker.machine import WorkerMachine
 from livestage.worker.trace_recorder import TraceRecorder
@@ -57,6 +58,7 @@ class Worker:
         self._executor: SupervisedExecutor | None = None
         self._queue_task = queue_task
         self._trace = TraceRecorder()
+        self._schedule = DrainSchedule(config, manifest)
         self._inference = InferenceServer(
             environment, self.machine, installations, manifest.config.stage_count, self.handle_event
         )
@@ -67,8 +69,8 @@ class Worker:
 
     @property
     def should_exit(self) -> bool:
-        """Whether a drain has ended. Its deadline wins even if no coordinator is reachable."""
-        deadline = self.machine.drain_deadline
+        """Whether a signal's drain has ended. Its deadline wins even if no coordinator is reachable."""
+        deadline = self.machine.exit_deadline
         return deadline is not None and (self.is_released or self._environment.get_time() >= deadline)
 
     def start(self, uptime_s: float = 0.0) -> None:
@@ -82,7 +84,11 @@ class Worker:
         self._perform_actions(self.machine.start(disk_stage, damage, witness, revocations, start_time))
         self._handle_tick()
 
-    def start_drain(self, timeout_s: float, reason: str = "signal") -> None:
+    def set_config(self, config: WorkerConfig) -> None:
+        self._schedule.set_config(config)
+        self.machine.set_config(config)
+
+    def start_drain(self, timeout_s: float, reason: str = actions.SIGNAL_REASON) -> None:
         self.handle_event(actions.DrainRequested(reason, timeout_s))
 
     def withdraw_drain(self, reason: str) -> None:
@@ -108,7 +114,10 @@ class Worker:
         self._trace.clear_cause()
 
     def _handle_tick(self) -> None:
-        self._environment.call_later(TIMEOUTS.tick_s, self._handle_tick)
+        environment = self._environment
+        environment.call_later(TIMEOUTS.tick_s, self._handle_tick)
+        if request := self._schedule.find_request(environment.get_time(), environment.get_unix_time()):
+            self.handle_event(request)
         self.handle_event(actions.Ticked())
         self._inference.handle_tick()
 

@@ -105,6 +105,7 @@ class WorkerMachine:
         self._spare_disk = SpareDiskProber(self._outbox, self._report)
         self._dials = DialProber(self._outbox)
         self._neighbor_links: Sequence[NeighborLink] = ()
+        self._context: StageContext | None = None
         self._coordinators = CoordinatorList(self._outbox, config.coordinators)
         self._leader: str | None = None
         self._has_missed_view = False
@@ -121,6 +122,15 @@ class WorkerMachine:
     @property
     def is_released(self) -> bool:
         return self.view is not None and self.view.role is Role.RELEASED
+
+    @property
+    def exit_deadline(self) -> float | None:
+        return self._drain_deadlines.get(actions.SIGNAL_REASON)
+
+    def set_config(self, config: WorkerConfig) -> None:
+        self._config = config
+        if self._context is not None:
+            self._context.config = config
 
     def start(
         self,
@@ -303,7 +313,7 @@ class WorkerMachine:
                 return
             self._report.clear_write_errors(FileKind.DIRECTORY)
             self._outbox.add_action(actions.OpenExecutor(event.task.stage))
-            context = StageContext(
+            context = self._context = StageContext(
                 self._outbox,
                 self._report,
                 self._manifest,
@@ -399,6 +409,7 @@ class WorkerMachine:
             is_permanent=config.is_permanent,
             refusal=report.refusal,
             drain_remaining_s=None if deadline is None else max(0.0, deadline - self._outbox.now),
+            is_drain_lasting=any(reason != actions.SIGNAL_REASON for reason in self._drain_deadlines),
             term=view.term if view else 0,
             view_sequence=view.sequence if view else 0,
             membership_version=view.membership_version if view else 0,

@@ -15,24 +15,25 @@ from typing import Any
 from msgspec.structs import replace
 
 from livestage.executor.call_queue import CallQueue
-from livestage.executor.cores import choose_thread_count, count_usable_cores
 from livestage.executor.installations import RevisedExecutor, TemplateInstallations
 from livestage.executor.startup_drain import StartupDrain
 from livestage.protocol.config_files import load_manifest
+from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import WorkerConfig
 from livestage.storage.background_files import BackgroundFileSystem
 from livestage.storage.files import LocalFileSystem, lock_directory
 from livestage.storage.memory import retain_freed_memory
 from livestage.storage.revision_file import read_revision, write_revision
+from livestage.storage.unavailable_hours import UnavailableHours
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.worker.driver import Worker
+from livestage.worker.limits import ConfigReloader, find_disk_limit_problem, resolve_core_count
 
 _GIL_SWITCH_INTERVAL_S = 0.001
 """The longest that Python code on a lane keeps the network loop waiting."""
 _EXIT_POLL_INTERVAL_S = 0.02
 _LANE_EXIT_TIMEOUT_S = 0.5
-_MIN_DISK_STATE_COUNT = 2.2
 _START_TIME_INDEX = 19
 """Of `starttime` among the fields of `/proc/self/stat` that follow the command name."""
 
@@ -41,9 +42,12 @@ Service = Callable[[Worker, AsyncioEnvironment], Coroutine[Any, Any, None]]
 """Runs on the worker's event loop until it is cancelled. An exception ends the worker."""
 
 
-def run_worker(config: WorkerConfig, startup_drain: StartupDrain, services: Sequence[Service] = ()) -> int:
-    """Run until a drain ends or SIGINT arrives. Return the exit code."""
-    start_time = _read_process_start_time()
+def run_worker(
+    read_config: Callable[[], WorkerConfig], startup_drain: StartupDrain, services: Sequence[Service] = ()
+) -> int:
+    """Run until a drain ends or SIGINT arrives. Return the exit code. SIGHUP calls `read_config` again."""
+    start_time, config = _read_process_start_time(), read_config()
+    UnavailableHours(config.unavailable_hours, config.time_zone)
     startup_drain.set_timeout(config.drain_timeout_s)
     manifest = load_manifest(Path(config.manifest))
     retain_freed_memory()
@@ -52,21 +56,22 @@ def run_worker(config: WorkerConfig, startup_drain: StartupDrain, services: Sequ
     file_system = LocalFileSystem(data_directory)
     # Importing `torch._dynamo` creates this directory, by default after a trial write to the temporary one.
     os.environ.setdefault("TORCHINDUCTOR_CACHE_DIR", str(data_directory.absolute()))
-    core_count = config.core_count or choose_thread_count(
-        manifest, count_usable_cores() // config.host_worker_count
-    )
     installations = TemplateInstallations(
         manifest,
-        core_count,
+        resolve_core_count(config, manifest),
         read_revision(file_system),
         partial(write_revision, file_system),
-        _check_disk_limit(config, manifest),
+        find_disk_limit_problem(config, manifest),
+        has_idle_priority=config.priority == "idle",
     )
     with contextlib.closing(installations), lock_directory(data_directory):
         refusal = installations.find_refusal(installations.current)
         gc.freeze()  # Keeps the imported modules out of every full collection.
+        reloader = ConfigReloader(config, read_config, manifest, installations)
         run_event_loop(
-            _serve(config, manifest, file_system, installations, refusal, start_time, startup_drain, services)
+            _serve(
+                reloader, manifest, file_system, installations, refusal, start_time, startup_drain, services
+            )
         )
     return 0
 
@@ -84,15 +89,8 @@ def _read_process_start_time() -> float:
     return time.monotonic() - max(0.0, uptime_s)
 
 
-def _check_disk_limit(config: WorkerConfig, manifest: JobManifest) -> str | None:
-    needed_mb = _MIN_DISK_STATE_COUNT * max(stage.state_bytes for stage in manifest.stages) / 1e6
-    if config.max_disk_mb is not None and config.max_disk_mb < needed_mb:
-        return f"max_disk_mb = {config.max_disk_mb:g}: checkpoints and step records need {needed_mb:.1f}"
-    return None
-
-
 async def _serve(
-    config: WorkerConfig,
+    reloader: ConfigReloader,
     manifest: JobManifest,
     file_system: LocalFileSystem,
     installations: TemplateInstallations,
@@ -101,14 +99,16 @@ async def _serve(
     startup_drain: StartupDrain,
     services: Sequence[Service],
 ) -> None:
-    environment = AsyncioEnvironment(
-        config.name, config.tls, manifest.job_id, max_bandwidth_mbps=config.max_bandwidth_mbps
-    )
+    config = reloader.config
+    environment = AsyncioEnvironment(config.name, config.tls, manifest.job_id)
+    environment.set_traffic_limits(config.max_bandwidth_mbps, config.dscp)
     port = environment.listen(config.address, config.listen_host)  # It differs for the port 0.
-    config = replace(config, address=f"{config.address.rpartition(':')[0]}:{port}")
+    config = reloader.config = replace(config, address=f"{config.address.rpartition(':')[0]}:{port}")
     create_executor = partial(RevisedExecutor, installations)
     queue = CallQueue(environment)
-    background_files = BackgroundFileSystem(Path(config.data_directory), queue.executor_idle)
+    background_files = BackgroundFileSystem(
+        Path(config.data_directory), queue.executor_idle, config.priority == "idle"
+    )
     worker = Worker(
         environment,
         file_system,
@@ -132,9 +132,21 @@ async def _serve(
         while not worker.should_exit:
             await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
 
+    async def serve_reloads() -> None:
+        while await reload_requested.wait():
+            reload_requested.clear()
+            try:
+                reloader.apply_config(await asyncio.to_thread(reloader.prepare_config), worker, environment)
+            except (LivestageError, OSError) as error:
+                environment.log_event("config_reload_failed", error=str(error))
+
     loop = asyncio.get_running_loop()
-    loop.add_signal_handler(signal.SIGTERM, start_drain, config.drain_timeout_s)
+    loop.add_signal_handler(signal.SIGTERM, lambda: start_drain(reloader.config.drain_timeout_s))
     loop.add_signal_handler(signal.SIGINT, start_drain, 0.0)
+    reload_requested = asyncio.Event()
+    loop.add_signal_handler(signal.SIGHUP, reload_requested.set)
+    if startup_drain.is_reload_requested:
+        reload_requested.set()
     remaining_drain_s = startup_drain.finish_startup()
     tasks: list[asyncio.Task[None]] = []
     try:
@@ -144,6 +156,7 @@ async def _serve(
         if remaining_drain_s is not None:
             start_drain(remaining_drain_s)
         tasks += [asyncio.create_task(service(worker, environment)) for service in services]
+        tasks.append(asyncio.create_task(serve_reloads()))
         tasks.append(asyncio.create_task(wait_for_drain()))
         for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
             task.result()

@@ -10,8 +10,7 @@ import torch
 
 from livestage.compute.numerics import _native
 from livestage.protocol.errors import InvalidInputError
-
-MAX_CORE_COUNT = 1024
+from livestage.protocol.nodes import MAX_CORE_COUNT
 
 Result = TypeVar("Result")
 

@@ -22,11 +22,15 @@ _MONITOR_PATHS = frozenset(
 )
 """They reveal no batch and no state."""
 _PRODUCER_PATHS = ("/v1/batches", "/v1/leader/unreachable")
+_WORKER_PATHS = ("/v1/drain", "/v1/drain/status", "/v1/leader/unreachable", "/v1/tickets", "/v1/uncordon")
+"""For its own drain. The handlers refuse other names."""
 
 
 def is_request_permitted(role: CertificateRole, method: str, path: str) -> bool:
     if path == "/v1/join":
         return role in (CertificateRole.TOKEN, CertificateRole.WORKER)
+    if role is CertificateRole.WORKER:
+        return path in _WORKER_PATHS if method == "POST" else (method, path) == ("GET", "/v1/leader")
     if role is CertificateRole.TOKEN:
         return (method, path) == ("GET", "/v1/manifest")
     if role not in (CertificateRole.PRODUCER, CertificateRole.MONITOR):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -55,6 +56,7 @@ from livestage.protocol.status import DrainStatus
 from livestage.protocol.summaries import summarize_commit
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.validation import ValidationResult
+from livestage.transport.identity import CertificateRole
 
 MAX_UPLOAD_BYTES = 4 * MAX_BATCH_BYTES
 """The total size of the batches that are being received or stored."""
@@ -365,6 +367,7 @@ class ClusterRoutes:
 
     async def _drain_workers(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.DrainRequest)
+        _check_own_name(request, body.workers)
         if body.is_dry_run:
             evidence = self._coordinator.request_evidence(body.workers)
             deadline = time.monotonic() + PROBE_OVERDUE_S + TIMEOUTS.lag_s
@@ -379,6 +382,7 @@ class ClusterRoutes:
 
     async def _get_drain_statuses(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.WorkersRequest)
+        _check_own_name(request, body.workers)
         return await self._create_drain_response(self._coordinator.get_drain_status(body.workers))
 
     async def _create_drain_response(self, statuses: list[DrainStatus]) -> web.Response:
@@ -389,7 +393,8 @@ class ClusterRoutes:
 
     async def _uncordon_workers(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.UncordonRequest)
-        keep_quarantines = parse_query(request, _UncordonQuery).keep_quarantines
+        _check_own_name(request, body.workers)
+        keep_quarantines = parse_query(request, _UncordonQuery).keep_quarantines or _is_worker(request)
         quarantined_names: tuple[str, ...] = await await_callback(
             lambda done: self._coordinator.uncordon_workers(
                 body.workers, done, _get_order(request, body), keep_quarantines
@@ -432,6 +437,17 @@ class ClusterRoutes:
             )
         )
         return create_json_response(api.ControlResponse(record.step))
+
+
+def _is_worker(request: web.Request) -> bool:
+    return request["role"] is CertificateRole.WORKER
+
+
+def _check_own_name(request: web.Request, workers: Sequence[str]) -> None:
+    if _is_worker(request) and set(workers) != {name := request["operator"]}:
+        raise ApiError(
+            api.ErrorCode.FORBIDDEN, f"certificate {name!r} has role worker, and may name only itself"
+        )
 
 
 def _get_order(request: web.Request, body: api.OrderedRequest) -> CommandOrder:

@@ -147,7 +147,7 @@ class _RequestGuard:
         # A browser with an operator's certificate would otherwise send commands for any web page.
         if request.method not in ("GET", "HEAD") and "Origin" in request.headers:
             raise ApiError(ErrorCode.FORBIDDEN, f"{request.method} from a web page is refused")
-        connection.was_authorized = True
+        connection.was_authorized, request["role"] = True, role
         return name
 
 

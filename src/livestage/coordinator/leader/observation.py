@@ -140,4 +140,5 @@ def _observe_heartbeat(server: Server, heartbeat: Heartbeat, stage_count: int) -
         server.disk_stage = heartbeat.disk_stage
     is_holder = server.member.role is Role.HOLDER  # With a stalled disk, it is replaced because it lags.
     server.has_disk_error = heartbeat.disk_error is not None if is_holder else has_disk_problem(heartbeat)
+    server.is_drain_lasting = heartbeat.is_drain_lasting
     server.is_refused, server.dial_results = heartbeat.refusal is not None, heartbeat.dial_results

@@ -127,7 +127,7 @@ def find_replacement_delays(roster: Roster, stage: StageServers) -> dict[str, fl
     absent = [
         server
         for server in stage.holders + stage.learners + stage.former_members
-        if server.member.drain is DrainKind.SIGNAL
+        if (server.member.drain is DrainKind.SIGNAL and not server.is_drain_lasting)
         or (not server.is_live and server.has_state and server.member.drain is None)
     ]
     holders = [server for server in stage.get_staying_holders() if server.is_effective] if absent else []

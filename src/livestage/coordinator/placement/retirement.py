@@ -176,7 +176,9 @@ def _is_needed_for_copy(leaver: Server, roster: Roster) -> bool:
 
 def _release_server(roster: Roster, server: Server) -> None:
     member = server.member
-    is_restart = member.drain is DrainKind.SIGNAL and member.last_version != NO_VERSION
+    is_restart = (
+        member.drain is DrainKind.SIGNAL and not server.is_drain_lasting and member.last_version != NO_VERSION
+    )
     roster.update_member(
         server,
         "worker_released",

@@ -44,6 +44,8 @@ class Server:
     has_state: bool = False
     """The worker has, or had when it was last heard, some of its stage's state."""
     has_lost_state: bool = False
+    is_drain_lasting: bool = False
+    """See `Heartbeat.is_drain_lasting`."""
     is_effective: bool = True
     """False for a holder whose work does not reach commits, or that its peers cannot dial."""
     is_dialable: bool = True

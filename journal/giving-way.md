@@ -1,0 +1,53 @@
+# Giving way to the radio workload
+
+## The problem
+
+A busy process beside a worker lost half of its core. The systemd unit's `CPUWeight=10` did not help, since a weight ranks a unit only
+within its slice. A niceness has the same limit: with autogroups, the kernel first divides a core between sessions.
+
+## CPU priority
+
+Only executors give way. A starved thread of the worker would hold the GIL and stop the heartbeats, and a starved template would miss its
+0.25 s ping and be replaced. Two busy loops on one core of a shared virtual machine, one run each, with another job running:
+
+| The low-priority loop | A busy competitor loses, same session | From another session, with the loop's autogroup at 19 |
+|---|---|---|
+| Normal, with the autogroup at 0 | 50% | 77% |
+| `SCHED_BATCH` and niceness 19 | 1.5% | 4.6% |
+| `SCHED_IDLE` | 0.1% | 3.5% |
+
+The first plan was `SCHED_IDLE`. But no weight is below it, so an inference process would take half of training's time, not
+[14%](fleet-inference.md). With niceness 19 for training and `SCHED_IDLE` for inference, the weights give 17%. In no CPU cgroup, each has its own
+autogroup, and they do share equally. That is still open.
+
+The slice has `CPUWeight=3`, not `idle`, because the worker's network thread is in it too.
+
+`python benchmarks/radio_competitor.py --seconds 4` runs a saturated worker of a 77 MB stage on one core. Every commit needs it:
+
+| Competitor | `priority` | It loses | Steps in 4 s | The worker was live |
+|---|---|---|---|---|
+| Busy, other session | `"normal"` | 50.0% | 11 | Always |
+| Busy, other session | `"idle"` | 2.4%, 2.3% | 0, 0 | Always |
+| 1 ms on and 1 ms off, other session | `"idle"` | 2.5% | 8 | Always |
+| Busy, other slice | `"idle"` | 2.8% | 1 | Always |
+| None | `"normal"`, alternately | | 18, 17, 14 | Always |
+| None | `"idle"`, alternately | | 16, 17, 18 | Always |
+
+So without a competitor, the cost is below this noise of 10%. It was not measured with four cores and 1 Gbps of traffic. After 50 s beside a busy
+competitor, the worker was still a live holder, and the job had not halted. A stage whose holders are all starved commits at their speed.
+
+A local cluster uses `"normal"`: its nodes are each other's competitors, and its faults signal a process group, which an idle executor leaves.
+
+## I/O priority
+
+Checkpoints are direct writes, so the writing thread's class applies. Only those writes are idle. A sync is not, since it can hold the file system's
+journal, which a step record and so a vote needs. The effect on a competitor's I/O was not measured.
+
+## Unavailable hours
+
+The lead of the drain could come from a worker's measured link and its own stage. But servers that share the hours would then start at different times,
+and the later ones would be chosen to replace the earlier ones. So it depends only on the job and the settings. 40 copies of 1.5 GB through one shared
+1 Gbps link take 480 s, and 720 s with the usual factor for catching up. That equals six copies at 100 Mbps.
+
+A stage with enough other holders would never have been refilled: the leader took every drain that a worker requested for a restart, and waited until the worker had been
+silent for a while, which a live worker never is. A Kubernetes cordon had the same fault. A heartbeat now says whether the drain lasts.
