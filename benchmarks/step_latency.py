@@ -8,6 +8,7 @@ import multiprocessing
 import statistics
 import tomllib
 from functools import partial
+from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
@@ -22,6 +23,8 @@ from tests.simulation.scheduler import Violation
 from tests.simulation.simulation import Simulation
 
 WARMUP_STEP_COUNT = 4
+SPEEDS_PATH = str(Path(__file__).with_name("zen5_speeds.csv"))
+"""Of the holders that added slices in four steps on 240 machines."""
 ROUND_TRIP_S = 0.018
 """The links' 10 ms, and what TLS and the kernel added to a tensor on real machines."""
 
@@ -75,7 +78,7 @@ def measure_steps(
 
 
 def main(
-    speeds: Annotated[str, typer.Option(help=f"One of {', '.join(SPEEDS)}, or a CSV file.")] = "lasting",
+    speeds: Annotated[str, typer.Option(help=f"One of {', '.join(SPEEDS)}, or a CSV file.")] = SPEEDS_PATH,
     job: Annotated[list[str] | None, typer.Option(help="A field of `Settings`, as KEY=TOML_VALUE.")] = None,
     stages: Annotated[int, typer.Option(min=2)] = 24,
     holders: int = 10,

@@ -47,7 +47,7 @@ One queued call leaves the executor idle while the event loop sends the next. On
 
 So a holder queues two if it is busy for over 70% of the period. That wins with the reference job's short calls, and loses 4% with calls of 28 ms. Without
 that millisecond it loses 7%, so the command above now prints 1.91. An executor that picks the most urgent of its queued calls would get both, at most 6%. It is not built:
-replies out of order would keep the watchdog from telling which step hangs.
+replies out of order would keep the watchdog from telling which step hangs. [Preemption](step-latency.md) later got both with replies in order, and replaced this rule.
 
 On 240 uneven servers (`--speeds fitted --tokens 8192 --microbatches 128 --steps 8`, four equal shards), the slowest stage limits the gain. Three seeds gave
 3.52, 3.10 and 3.49 s without the delay, and 3.20, 2.52 and 3.11 s with it. Holders then replaced gradient sources 14 to 31 times a step, instead of 2 to 5.
