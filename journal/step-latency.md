@@ -12,9 +12,9 @@ One step of the 16,384 tokens, from the medians of each stage's holders in the t
 
 | Part of the cycle | Measured, s | With median servers and no waiting, s | The difference |
 |---|---|---|---|
-| The first microbatch reaches the last stage | 0.87 | 0.59 | Transfers of 13 ms instead of 7.7, and queued calls of the older step |
+| The first microbatch reaches the last stage | 0.87 | 0.60 | Transfers of 13 ms instead of 7.7, and queued calls of the older step |
 | The other forward passes | 0.41 | 0.24 | The slowest of 24 holders |
-| The first gradient reaches the first stage | 0.64 | 0.62 | |
+| The first gradient reaches the first stage | 0.64 | 0.60 | |
 | The other backward passes | 0.80 | 0.26 | The next step's forward passes (0.26 s), and the slowest holder |
 | The first stage's pieces | 0.38 | 0.34 | |
 | The slowest holder's pieces, the sums and their loads | 0.33 | 0.09 | 2.4 ms of idle time after each call. A sum takes 54 ms to seven peers |
@@ -74,7 +74,7 @@ One seed each.
 
 ## What stands in the way
 
-1. **The hops:** 46 of about 32 ms are 1.5 s of a 3.2 s cycle. Over half of that is the pass, of which 2.9 ms reads the weights whatever the microbatch's size.
+1. **The hops:** 46 of about 32 ms are 1.5 s of the simulated cycle of 3.2 s. Over half of that is the pass, of which 2.9 ms reads the weights whatever the microbatch's size.
 2. **Four serial parts of 0.3 to 0.4 s:** the forward passes, the backward passes, their crossing, and the first stage's pieces. Only smaller shards or faster kernels shorten them.
    `"auto"` had used eight shards on ten holders.
 3. **The worker's CPU time has no large part.** In a profile with full-size traffic, Python was 49%, the kernel 17%, TLS 17% and libc 13%. No function had over 9% of the samples that held the GIL.
