@@ -49,7 +49,7 @@ So the rule halves the longest stall, does not lower the total delay, and makes 
 **The heap reserve,** with `python -m benchmarks.activation_memory`: a real executor of the reference stage on four cores. Its shard has 19 microbatches
 in steps 1 to 3, and 39 in steps 4 and 5. A microbatch keeps about 35 MB. In one run each, the main thread's page faults in steps 4 and 5 fell from 82,376
 to 6,304, and a pass took 20.2 and 16.6 ms instead of 22.3 and 21.8 ms. The peak was 6.1 GB both times, but a holder that only has small shards now reaches it too.
-Neither change has run on many machines.
+[Later traces](planned-stalls.md) found further causes, and a defect in each change.
 
 ## What failed
 
