@@ -135,7 +135,8 @@ def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None
 def describe_changes(old: JobManifest, new: JobManifest) -> list[str]:
     """Return one line for each job key, fingerprint probe and batch tensor that differs."""
     documents = (
-        _create_document(item) | dict.fromkeys((*_UPGRADE_FIELDS, *_SPLIT_FIELDS)) for item in (old, new)
+        _create_document(item) | dict.fromkeys((*_UPGRADE_FIELDS, *_SPLIT_FIELDS, "grown_state_sizes"))
+        for item in (old, new)
     )
     return list(_iterate_changes("", *documents))
 

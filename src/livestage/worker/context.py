@@ -22,7 +22,7 @@ class NeighborLink(Protocol):
     def list_answering_holders(self, start_time: float) -> list[str]: ...
 
 
-@dataclass(frozen=True)
+@dataclass
 class StageContext:
     outbox: Outbox
     report: Report
@@ -37,6 +37,14 @@ class StageContext:
     revision: Revision | None = None
     """One with the session's split."""
     _jobs: dict[Revision | None, JobConfig] = field(default_factory=dict)
+    state_bytes: int = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.state_bytes = self.stages[self.stage].state_bytes
+
+    def update_state_bytes(self, revision: Revision | None) -> None:
+        if sizes := apply_revision(self.manifest, revision).grown_state_sizes:
+            self.state_bytes = sizes[self.stage]
 
     def get_job(self, revision: Revision | None) -> JobConfig:
         if revision not in self._jobs:
@@ -55,11 +63,7 @@ class StageContext:
     def is_last_stage(self) -> bool:
         return self.stage == len(self.stages) - 1
 
-    @cached_property
-    def state_bytes(self) -> int:
-        return self.stages[self.stage].state_bytes
-
-    @cached_property
+    @property
     def spare_disk_bytes(self) -> float:
         """What `max_disk_mb` leaves beside two checkpoints."""
         return (self.config.max_disk_mb or float("inf")) * 1e6 - 2 * self.state_bytes

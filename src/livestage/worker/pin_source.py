@@ -81,7 +81,6 @@ class PinSource:
         self._context = context
         self._corrupt_chunks = corrupt_chunks
         self._server = PinServer(context.outbox, context.stage, lambda *chunk: corrupt_chunks.append(chunk))
-        self._max_extra_count = max(1, MIN_EXTRA_IMAGE_BYTES // context.state_bytes)
         self._spill: _WriteSpill | None = None
         self._spilled_versions: list[int] = []
         self._awaited_version: int | None = None
@@ -90,6 +89,10 @@ class PinSource:
         self._read_versions: set[int] = set()
         self._is_backup_source = False
         """Readers prefer other holders to this one."""
+
+    @property
+    def _max_extra_count(self) -> int:
+        return max(1, MIN_EXTRA_IMAGE_BYTES // self._context.state_bytes)
 
     @property
     def _spilling_version(self) -> int | None:

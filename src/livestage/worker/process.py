@@ -85,7 +85,7 @@ def _read_process_start_time() -> float:
 
 
 def _check_disk_limit(config: WorkerConfig, manifest: JobManifest) -> str | None:
-    needed_mb = _MIN_DISK_STATE_COUNT * max(stage.state_bytes for stage in manifest.stages) / 1e6
+    needed_mb = _MIN_DISK_STATE_COUNT * max(manifest.state_sizes) / 1e6
     if config.max_disk_mb is not None and config.max_disk_mb < needed_mb:
         return f"max_disk_mb = {config.max_disk_mb:g}: checkpoints and step records need {needed_mb:.1f}"
     return None

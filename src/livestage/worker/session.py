@@ -63,6 +63,8 @@ class StageSession:
         old, self.view = self.view, view
         if view.head_commit is not None:
             self._commits.add_commit(view.head_commit)
+        if view is old or view.revision != old.revision:
+            self._context.update_state_bytes(view.revision)
         if view.generation != old.generation:
             self.stepper.handle_new_generation(view.generation, view.head)
         self._catch_up.handle_view(view, (view.role, view.epoch) != (old.role, old.epoch))

@@ -148,7 +148,7 @@ class DrainForecast:
         return not (self._has_measured_link or any(s.member.name in self._times_to_head_s for s in learners))
 
     def _forecast_stage(self, index: int, time_left_s: float) -> tuple[float, str | None]:
-        stage, state_bytes = self._roster.stages[index], self._manifest.stages[index].state_bytes
+        stage, state_bytes = self._roster.stages[index], self._manifest.state_sizes[index]
         staying, leading_count = _list_ready_holders(stage), self._roster.leading_count
         has_quorum = count_hosts(staying) >= QUORUM_SIZE
         if has_quorum and stage.dependent_stage is not None:

@@ -66,7 +66,7 @@ def observe_dial_failure(roster: Roster, server: Server) -> None:
 
 def record_link_rate(roster: Roster, learner: Server, heartbeat: Heartbeat, manifest: JobManifest) -> None:
     """Store the rate of the learner's last copy, unless that was too small to predict a copy of any stage."""
-    min_bytes = min(LINK_SAMPLE_BYTES, max(stage.state_bytes for stage in manifest.stages) / 2)
+    min_bytes = min(LINK_SAMPLE_BYTES, max(manifest.state_sizes) / 2)
     member, rate_mbps = learner.member, heartbeat.link_mbps
     if rate_mbps is None or heartbeat.progress is None or heartbeat.progress.chunk_bytes < min_bytes:
         return

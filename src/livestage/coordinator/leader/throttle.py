@@ -140,7 +140,7 @@ class Throttle:
         if not (times_left_s := self._list_times_left(stage)):
             return 0.0
         staying, estimates = _list_staying_holders(stage), self._list_estimates(stage)
-        handoff_s = compute_handoff_time(self._context.manifest.stages[index].state_bytes)
+        handoff_s = compute_handoff_time(self._context.manifest.state_sizes[index])
         missing_count = QUORUM_SIZE - count_hosts(staying)
         if missing_count <= 0:
             can_retire = count_hosts(w for w in staying if w.version >= head) >= QUORUM_SIZE
