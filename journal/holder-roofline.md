@@ -46,13 +46,16 @@ None changes a bit. Rates are GOP/s on contended CPUs.
 
 Together, in seven rounds, a step took 0.98 of its earlier time without a worker, and 0.87 beside one. About 4 points of each are the update's, which also changed.
 
-**AVX2 is unchanged,** at 1.70 s for 1,024 tokens against 1.68 before, and 0.36 with VNNI. Its four instructions for 32 products ran at 113 to 150 GOP/s here.
+**AVX2 was unchanged** until [a later tile](avx2-products.md), at 1.70 s for 1,024 tokens against 1.68 before, and 0.36 with VNNI. Its four instructions for 32 products ran at 113 to 150 GOP/s here.
 16-bit operands gave 97 to 158, and Winograd's inner product 99 to 182, at the upper ends without any loads. Three instructions gave 140 to 177, but can saturate.
 No Zen 3 CPU was available, and the fleet had none.
 
 **Queued microbatches are not coalesced.** A pass has 0.4 ms of Python and about 0.3 ms between the processes, whatever its size. On the fleet,
 128 tokens instead of 64 saved 12% of the passes. Coalescing would get the same where calls queue up, but a coalesced result makes the next stage coalesce too,
-so the hops of the critical path grow. Overlapped steps also queue only one backward pass at a time. This was reasoned, and not measured.
+so the hops of the critical path grow. Overlapped steps also queue only one backward pass at a time.
+
+Larger microbatches bound its gain in the executor. With 6,144 tokens, a step of 128-token microbatches took 1.56 s (1.54 to 2.02), which is 0.98 trillion multiplications a second, with the codec and the update.
+In the same five rounds, 64 tokens took 1.06 of that, 256 took 0.99, and 512 took 0.97. The sums and the update were 4% of it. That leaves out the calls between the processes.
 
 ## What stands in the way
 

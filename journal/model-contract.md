@@ -77,7 +77,9 @@ A branch on a shape can reach code that `check` did not run. For a step with a n
 
 A placeholder is an untouched mapping of zeros on the CPU. An operator that gets one takes its result's shape from the meta kernel, and computes nothing. Masks and positions stay real.
 The 40 small `transformers` configurations keep their outcomes: 37 pass, and the three mean scalers combine rows. A new shape costs the first stage 0.1 to 0.25 s of CPU time with their four layers (RWKV 0.7 s), and
-no other stage anything. A process's first audit also builds the model, and took 0.2 to 1 s. The costs grow with the layer count, and hardly with the width.
+no other stage anything. A process's first audit also builds the model, and took 0.2 to 1 s. With SmolLM2's 30 layers, a new shape took 1.2 to 2.6 s, and with GPT-2's 12 under 1 s.
+
+The first form gave every `*_like` result real values, because a global cache may keep one. Dropout then drew real masks, and GPT-2 with 1,000 tokens took 26 s and 5 GB. Autograd also kept each layer's attention mask.
 
 The mean scalers of `transformers`' time series models give a series without observed values the batch's scale. They are audited unless their mask is a
 constant, so PatchTST without a mask keeps its microbatches.

@@ -50,6 +50,37 @@ In-place operators are left out, since `x[:, 1:] = x[:, :-1]` would race between
 
 **The contract's comparison of containers** is native. It had taken 6% of SmolLM2's step. Its own gain was not timed.
 
+## Fused layers, and less Python
+
+The next profile of SmolLM2 had no large part outside the products. RMS normalization, the rotary embedding and the gated SiLU were about a fifth, in 20 operators a layer, each of which wrote a new tensor.
+They, and GPT-2's GELU, are now one native call each.
+
+| How to find such a layer | Why not, or why |
+|---|---|
+| By its class name | A later `transformers` can change the formula under the name, and each model has its own copy |
+| By its results or operators on a probe | A branch on a shape would be missed |
+| By its bytecode, compared with a formula's | Chosen. Equal instructions and globals are the same function |
+
+The contract's observers were the largest part of the Python time: a Llama layer reads 360 attributes, and each read ran three frames. The observer is now native, a frozen struct's fields are no longer compared
+after each layer, and the kernels bypass the wrapped methods of `Tensor`. A microbatch of one Llama layer went from 8,747 profiled calls to 5,071 before the last of those.
+
+| Time over the built-in block's, or over stock PyTorch's | Before | Fused layers | Also less Python |
+|---|---|---|---|
+| Six layers of SmolLM2, over stock, in three runs | 0.75, 0.75, 0.81 | 0.63 | 0.63, 0.66 |
+| Llama, 64 tokens, two runs | 1.64, 1.66 | 1.51 | 1.33, 1.47 |
+| GPT-2, 64 tokens | 1.58 | | 1.46 |
+| `TransformerEncoderLayer`, 64 tokens, to which no fused layer applies | 1.27 | | 1.26 |
+| Llama; GPT-2; the encoder layer, 256 tokens | 1.42; 1.46; not run | | 1.34; 1.24; 1.28 |
+
+**SmolLM2's target of 0.67 is met, and that of 1.15 is still missed.** Models that nothing was tuned for took these shares of stock PyTorch's time, with the fused layers. They had two layers of width 768, and rows of 256 tokens.
+The variants ran one after the other, and each figure is from the best of three steps.
+
+| Gemma 2 | T5's encoder | GPT-NeoX | Phi-3 | BERT with dropout | GPT-2 with dropout |
+|---|---|---|---|---|---|
+| 1.05 | 1.00 | 0.77 | 0.76 | 0.57 | 0.56 |
+
+The first two compute attention with PyTorch's float32 operators, because of a soft cap and a learned bias, and have other formulas for their normalization.
+
 ## A wrong guess
 
 `QuantizedWeight` already has both orientations, so `Conv1D` first used it as it is, with a scale for each input feature. Tests with random weights passed. On trained weights it was much worse:
@@ -64,6 +95,9 @@ In-place operators are left out, since `x[:, 1:] = x[:, :-1]` would race between
 The kept form transposes the weight once a step. The last row had [another cause](int8-outliers.md). No training run has compared `Conv1D`, frozen weights or the new masks with float32.
 
 ## What stands in the way
+
+With 256 tokens, the encoder layer's calling thread spends 3.4% of a step on copies, 2.4% on waiting at the operators' barriers, 4% more than the built-in block in Python, and 4% in PyTorch's other kernels.
+The copies include the operands of the deferred weight gradients, which model code could otherwise overwrite. Omitting them was judged not worth a wrong gradient.
 
 A pass of a library's block has 3 to 7 ms more than the built-in one's 5, and no part of that is large. In the encoder layer's step, the interpreter has 18% of the calling thread's samples, with cold caches
 after each product, and PyTorch's kernels 8%. Closing that needs a recorded graph that runs without Python, which would skip model code that has effects. Attention with

@@ -12,6 +12,9 @@ SPLIT_POINTS = {
     "llama": ("blocks.layers.0", "blocks.norm"),
     "smollm2": ("blocks.layers.0", "blocks.norm"),
     "qwen3": ("blocks.layers.0", "blocks.norm"),
+    "gemma2": ("blocks.layers.0", "blocks.norm"),
+    "phi3": ("blocks.layers.0", "blocks.norm"),
+    "t5": ("blocks.encoder.block.0", "blocks.encoder.final_layer_norm"),
     "gpt2": ("blocks.h.0", "blocks.ln_f"),
     "neox": ("blocks.layers.0", "blocks.final_layer_norm"),
     "bert": ("blocks.encoder.layer.0", "head"),
@@ -27,7 +30,7 @@ def create_blocks(family: str, width: int, layer_count: int, row_tokens: int, dr
             for _ in range(layer_count)
         )
         return nn.Sequential(*layers)
-    from transformers import AutoConfig, AutoModel
+    from transformers import AutoConfig, AutoModel, AutoModelForTextEncoding
 
     gated = {"intermediate_size": 8 * width // 3 // HEAD_WIDTH * HEAD_WIDTH, "head_dim": HEAD_WIDTH}
     grouped = gated | {"num_key_value_heads": head_count // 3}
@@ -35,6 +38,9 @@ def create_blocks(family: str, width: int, layer_count: int, row_tokens: int, dr
         "llama": ("llama", gated),
         "smollm2": ("llama", grouped),
         "qwen3": ("qwen3", grouped),
+        "gemma2": ("gemma2", grouped),
+        "phi3": ("phi3", grouped | {"pad_token_id": 0}),
+        "t5": ("t5", {"d_kv": HEAD_WIDTH, "d_ff": 4 * width, "dropout_rate": dropout}),
         "gpt2": ("gpt2", {"resid_pdrop": dropout, "attn_pdrop": dropout, "embd_pdrop": 0.0}),
         "neox": ("gpt_neox", {"intermediate_size": 4 * width}),
         "bert": (
@@ -46,7 +52,7 @@ def create_blocks(family: str, width: int, layer_count: int, row_tokens: int, dr
     sizes = {"hidden_size": width, "num_hidden_layers": layer_count, "num_attention_heads": head_count}
     tokens = {"vocab_size": 8, "bos_token_id": 0, "eos_token_id": 0, "max_position_embeddings": row_tokens}
     config = AutoConfig.for_model(model_type, use_cache=False, **sizes, **tokens, **options)
-    blocks: nn.Module = AutoModel.from_config(
+    blocks: nn.Module = (AutoModelForTextEncoding if family == "t5" else AutoModel).from_config(
         config, **({"add_pooling_layer": False} if family == "bert" else {})
     )
     return blocks

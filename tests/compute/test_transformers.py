@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from livestage.compute.model import load_model
+from livestage.compute.numerics import _native
 from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig
@@ -63,6 +65,30 @@ def test_language_model_equals_the_unsplit_model(tmp_path, pretrained, architect
     assert pipeline.job.microbatch_count == 4
     batches = [pretrained.create_token_batch(*shape) for shape in [(0, 8, 7), (1, 3, 12), (2, 9, 4, False)]]
     assert_equals_unsplit(pipeline, batches, tmp_path)
+    assert_restarts_keep_the_bits(pipeline.job, batches, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("architecture", "kernels"),
+    [
+        ("llama", {"compute_activation", "compute_rms_norm", "rotate_halves"}),
+        ("gpt2", {"compute_activation"}),
+    ],
+)
+def test_int8_steps_with_fused_layers_follow_float32(tmp_path, pretrained, architecture, kernels):
+    """The layers are too narrow for int8 products."""
+    job, updates = replace(LANGUAGE_JOB, options={"architecture": architecture}), []
+    batches = [pretrained.create_token_batch(seed) for seed in range(2)]
+    for precision in ("float32", "int8"):
+        pipeline = start_pipeline(replace(job, matmul_precision=precision))
+        initial = pipeline.load_weights(tmp_path)
+        mocks = {name: mock.Mock(wraps=getattr(_native, name)) for name in kernels}
+        with mock.patch.multiple(_native, **mocks):
+            pipeline.run_step(batches[0])
+        assert {item.called for item in mocks.values()} == {precision == "int8"}
+        weights = pipeline.load_weights(tmp_path)
+        updates.append(torch.cat([(weights[name] - initial[name]).flatten() for name in sorted(initial)]))
+    assert (updates[1] - updates[0]).norm() < 1e-4 * updates[0].norm()
     assert_restarts_keep_the_bits(pipeline.job, batches, tmp_path)
 
 
