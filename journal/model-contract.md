@@ -75,7 +75,7 @@ A branch on a shape can reach code that `check` did not run. For a step with a n
 | The first stage runs the whole model on the meta device | `transformers` and PyTorch read masks, which would have no values |
 | The first stage runs the whole model with placeholders | Chosen. Only the batch shows where the rows are, and this is the audit of `check`, so the tracking and the manifest's layouts were deleted |
 
-A placeholder is an untouched mapping of zeros on the CPU. An operator that gets one takes its result's shape from the meta kernel, and computes nothing. Masks and positions stay real.
+Code that runs on the microbatch but not on the prime, as after `if len(x) % 2 == 0`, is a finding too. A placeholder is an untouched mapping of zeros on the CPU. An operator that gets one takes its result's shape from the meta kernel, and computes nothing. Masks and positions stay real.
 The 40 small `transformers` configurations keep their outcomes: 37 pass, and the three mean scalers combine rows. A new shape costs the first stage 0.1 to 0.25 s of CPU time with their four layers (RWKV 0.7 s), and
 no other stage anything. A process's first audit also builds the model, and took 0.2 to 1 s. With SmolLM2's 30 layers, a new shape took 1.2 to 2.6 s, and with GPT-2's 12 under 1 s.
 

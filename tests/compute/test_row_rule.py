@@ -305,11 +305,13 @@ def test_independent_rows_of_another_input_halt_at_no_length(tmp_path, model, na
 
 
 class SizedModel(FunctionModel):
-    """The middle layer has `min_length` features, and can combine the rows of a large microbatch."""
+    """The middle layer has `min_length` features, and can combine the rows of some microbatches."""
 
     class Layer(nn.Linear):
         def forward(self, values):
-            return super().forward(values - values.mean(0) if len(values) > 32 else values)
+            return super().forward(
+                values - values.mean(0) if len(values) > 32 or len(values) == 6 else values
+            )
 
     class CovarianceLayer(nn.Linear):
         def forward(self, values):
@@ -331,11 +333,17 @@ def test_no_width_hides_a_product_over_the_rows(width):
     assert build_manifest(create_job(SizedModel, name="covariance", min_length=width)).microbatch_count == 1
 
 
-def test_branch_on_a_larger_row_count_halts():
+@pytest.mark.parametrize(
+    ("row_count", "message"),
+    [(36, f"mean .*{LINE} combines"), (6, f".*{LINE} runs on a microbatch but not on 7")],
+)
+def test_branch_on_a_new_row_count_halts(row_count, message):
     pipeline = start_pipeline(create_job(SizedModel, min_length=WIDTH))
     pipeline.run_step(create_batch())
-    with pytest.raises(InvalidInputError, match=f"rule 'rows': mean .*{LINE}"):
-        pipeline.run_step({name: np.concatenate([item] * 9) for name, item in create_batch().items()})
+    with pytest.raises(InvalidInputError, match=f"rule 'rows': {message}"):
+        pipeline.run_step(
+            {name: item[np.arange(4 * row_count) % ROW_COUNT] for name, item in create_batch().items()}
+        )
 
 
 class HugeModel(FunctionModel):

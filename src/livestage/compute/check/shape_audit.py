@@ -53,16 +53,25 @@ class ShapeAudit:
         shapes = tuple(item.shape for item in rows.values())
         if shapes in self.audited_shapes:
             return False
-        row_count = max(2, shapes[0][0])
+        row_count = actual_count = max(2, shapes[0][0])
         try:
             with suppress_output(), warnings.catch_warnings(action="ignore"):
-                sizes = self._audit_rows(rows, row_count).sizes
-                row_count = _find_prime(max(row_count, _MIN_ROW_COUNT), sizes)
-                findings = self._audit_rows(rows, row_count).findings
+                actual = self._audit_rows(rows, row_count)
+                row_count = _find_prime(max(row_count, _MIN_ROW_COUNT), actual.sizes)
+                audit = self._audit_rows(rows, row_count)
+                if (
+                    missed := actual.call_sites.keys() - audit.call_sites.keys()
+                ):  # It may have filled a cache.
+                    missed &= self._audit_rows(rows, actual_count).call_sites.keys()
         except UnsplitModelError as error:
             raise create_row_error(
                 f"the model fails on {row_count} rows with {error}, in the audit's pass without weights"
             ) from error
+        findings = audit.findings + [
+            f"{line} runs on a microbatch but not on {row_count} rows, so the audit cannot verify it"
+            for site, line in actual.call_sites.items()
+            if site in missed
+        ]
         if findings:
             raise create_row_error(findings[0])
         self.audited_shapes.add(shapes)

@@ -64,6 +64,7 @@ PyObject* select_kernel_form(PyObject*, PyObject* arguments) {
   if (!PyArg_ParseTuple(arguments, "s", &name)) return nullptr;
   for (const auto& form : livestage::get_supported_forms()) {
     if (std::strcmp(form.name, name) == 0) {
+      livestage::run_tasks(0, {});  // A detached task must end in the form in which it began.
       livestage::select_form(form);
       Py_RETURN_NONE;
     }
