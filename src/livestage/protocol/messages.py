@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 
 from livestage.protocol.catch_up import CatchUpEstimate
 from livestage.protocol.records import Reduction, Revision, Rollback, StageCommit, StageResult, StepSpec
-from livestage.protocol.revisions import Proposal, ProposalResult
+from livestage.protocol.revisions import Proposal, ProposalResult, StagedImage
 from livestage.protocol.revocations import RevocationList
 from livestage.protocol.shards import ShardResult, StepAssignment, SumResult
 from livestage.protocol.speeds import HolderSpeed
@@ -111,7 +111,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     refusal: str | None
     """Why this worker cannot run the job: the fingerprint probe that differs."""
     drain_remaining_s: float | None
-    """Set after SIGTERM: the time until the process exits."""
+    """Set while the worker asks for its own drain, as after SIGTERM: the time until the deadline."""
     term: int
     view_sequence: int
     """With `term`, identifies the last view received."""
@@ -159,7 +159,10 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     skipped_tick_count: Annotated[int, Meta(ge=0)] = 0
     """The ticks since the previous heartbeat at which none was due."""
     proposal_result: ProposalResult | None = None
+    staged_image: StagedImage | None = None
     rollback: RollbackReport | None = None
+    is_drain_lasting: bool = False
+    """The drain has another reason than SIGTERM, so it is no restart that the stage should wait for."""
     uptime_s: Annotated[float, Meta(ge=0)] = 0.0
     """Since the process started. 0 once it has a view, since only its registration needs it."""
     passed_probe: ReadinessProbe = ReadinessProbe()
@@ -292,6 +295,8 @@ class View(Message, frozen=True, kw_only=True):
     """Every holder of the stage is in a slow call of step `head + 1`, so only one restarts it."""
     is_copy_deferred: bool = False
     """The learner waits in its stage's copy queue, and keeps its chunks."""
+    copy_relays: tuple[tuple[str, str], ...] = ()
+    """A learner that copies, and a deferred one that copies from it."""
     is_step_deferred: bool = False
     """The stage's only holder runs no new step, whose streams would delay the copy that the commit awaits."""
     has_learner_priority: bool = False
@@ -301,6 +306,8 @@ class View(Message, frozen=True, kw_only=True):
     revision: Revision | None = None
     revision_step: int = 0
     """The first step of `revision`, which all uncommitted steps have."""
+    split_step: int = 0
+    """That of the last new split. A worker's files of earlier steps are of other stages."""
     proposal: Proposal | None = None
     rollback: Rollback | None = None
     """Of a rollback that has neither committed nor been cancelled. Holders download its state."""
@@ -534,6 +541,15 @@ class RecordOffer(BulkMessage, frozen=True):
     """`livestage rollback` has the states of `step`."""
 
     step: int
+
+
+class SplitOffer(BulkMessage, frozen=True):
+    """`livestage update` has the image that `stage` will have after `step`."""
+
+    proposal_id: int
+    step: Annotated[int, Meta(ge=1)]
+    stage: Annotated[int, Meta(ge=0)]
+    state_digest: bytes
 
 
 class ObjectKind(enum.IntEnum):

@@ -8,11 +8,14 @@ kernel kills them if it dies first. Each node is a process group, which includes
 import contextlib
 import gc
 import importlib
+import inspect
 import os
 import select
 import signal
 import sys
+import time
 import traceback
+from functools import partial
 from multiprocessing.connection import Connection
 from typing import Literal, NoReturn
 
@@ -44,6 +47,7 @@ class Exited(Struct, frozen=True, tag=True):
 
 
 def _preload_modules(model: str) -> None:
+    importlib.import_module("livestage.transport.environment")  # It binds the original clock.
     from livestage.compute import numerics
 
     numerics.activate_profile()
@@ -79,7 +83,8 @@ def _run_node(request: SpawnRequest) -> int:
         os.chdir(os.path.dirname(request.config_path))
         os.execvp("etcd", ["etcd", "--config-file", request.config_path])
     if request.kind == "worker":
-        return run_worker(load_config(request.config_path, WorkerConfig), StartupDrain())
+        return run_worker(partial(load_config, request.config_path, WorkerConfig), StartupDrain())
+    time.monotonic = inspect.unwrap(time.monotonic)  # A deployed coordinator has no guards for model code.
     return run_coordinator(load_config(request.config_path, CoordinatorConfig))
 
 

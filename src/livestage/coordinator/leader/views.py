@@ -37,6 +37,7 @@ class _StageView(NamedTuple):
     is_short_of_holders: bool = False
     is_step_deferred: bool = False
     deferred_learners: tuple[str, ...] = ()
+    copy_relays: tuple[tuple[str, str], ...] = ()
     migration_version: int = 0
     """The newest of the stage. Its members confirm an exit by reporting a view that follows it."""
     probe: ReadinessProbe = ReadinessProbe()
@@ -161,7 +162,10 @@ class Views:
         floor = self._state.progress.retention_floor
         previous = self._stages.get(index, _StageView())
         is_slow, restarting_holders = list_restarting_holders(
-            stage, self._state.head, self._assignments.get_next_assignment(index), previous.restarting_holders
+            stage,
+            self._state.head,
+            lambda: self._assignments.get_next_assignment(index),
+            previous.restarting_holders,
         )
         peers = tuple(_create_peer(w, floor) for w in order_replicas(stage, recent_head) + stage.learners)
         tied_name = self._effectiveness.tied_holders.get(index) if not self._context.job.is_sharded else None
@@ -175,6 +179,7 @@ class Views:
             stage.is_short_of_holders(),
             self._migrations.is_step_deferred(index),
             tuple(filter(self._migrations.is_deferred, (worker.member.name for worker in stage.learners))),
+            self._migrations.list_relays(index),
             max((w.member.migration_version for w in stage.learners + stage.former_members), default=0),
             self._context.readiness.get_stage_probe(index),
             _find_drain_deadline(stage),
@@ -230,10 +235,12 @@ class Views:
             revocation_tag=sign_revocations(state.settings.revoked, self._context.revocation_key).tag,
             revision=state.settings.revision,
             revision_step=state.settings.revision_step,
+            split_step=state.settings.split_step,
             proposal=self._revisions.proposal,
             rollback=None if stage is None else self._rollback,
             is_step_slow=own.is_step_slow,
             probe=own.probe,
+            copy_relays=own.copy_relays,
             is_step_deferred=own.is_step_deferred and role is Role.HOLDER,
             has_learner_priority=stage in self._priority_stages,
             drain_time_left_s=own.drain_deadline

@@ -115,6 +115,8 @@ class StagePlan:
         limit = len(self.sources) or sum(s.version >= roster.retention_floor for s in stranded)
         if len(self.sources) == 1 and not (self.sources[0].is_effective and self.sources[0].is_staying):
             limit = QUORUM_SIZE
+        elif len(self.sources) == 1 and roster.is_sharded:
+            limit = QUORUM_SIZE  # The second learner copies from the first.
         # A learner without a chunk costs its source nothing, so it counts half.
         lagging_count = sum(1 if server.written_bytes else 0.5 for server in self.lagging)
         return limit - copy_count - max(0, int(lagging_count) - MAX_LAGGING_LEARNERS)
@@ -125,7 +127,7 @@ def find_replacement_delays(roster: Roster, stage: StageServers) -> dict[str, fl
     absent = [
         server
         for server in stage.holders + stage.learners + stage.former_members
-        if server.member.drain is DrainKind.SIGNAL
+        if (server.member.drain is DrainKind.SIGNAL and not server.is_drain_lasting)
         or (not server.is_live and server.has_state and server.member.drain is None)
     ]
     holders = [server for server in stage.get_staying_holders() if server.is_effective] if absent else []
