@@ -231,9 +231,14 @@ def _run_gated_layer(layer: Any, values: Tensor) -> Any:
     return layer.down_proj(gated)
 
 
+def _get_forward(layer: object) -> object:
+    """The `forward` of a TorchScript class raises an `AttributeError` without an instance."""
+    return getattr(type(layer), "forward", None)
+
+
 def _is_plain_silu(layer: Any) -> bool:
     """Return whether calling it has no other effect."""
-    is_silu = type(layer) is nn.SiLU or _has_formula(getattr(type(layer), "forward", None), _compute_silu)
+    is_silu = type(layer) is nn.SiLU or _has_formula(_get_forward(layer), _compute_silu)
     return is_silu and not any(map(vars(layer).get, _CUSTOMIZING_ATTRIBUTES))
 
 
@@ -244,7 +249,7 @@ def _run_forward(run_fused: Callable[..., Any], layer: Any, /, *arguments: Any, 
 
 def fuse_layers(module: nn.Module) -> None:
     for layer in module.modules():
-        forward, run_fused = type(layer).forward, None
+        forward, run_fused = _get_forward(layer), None
         if type(layer) is nn.RMSNorm or _has_formula(forward, _compute_rms_norm):
             run_fused = _run_norm
         elif _has_formula(forward, _compute_tanh_gelu):
@@ -261,7 +266,7 @@ def _fuse_rotations() -> None:
     for name in [name for name in sys.modules if name.startswith("transformers.models.")]:
         original: Any = vars(sys.modules[name]).get(_ROTARY_NAME)
         function = original
-        forward: Any = getattr(type(original), "forward", None)
+        forward: Any = _get_forward(original)
         if getattr(forward, "__module__", "").startswith("kernels."):  # If installed, it wraps the function.
             function = inspect.getclosurevars(forward).nonlocals.get("func")
         if _has_formula(function, _compute_rotations):
