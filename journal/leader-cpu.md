@@ -135,3 +135,31 @@ the loop, so the takeover timeout grows by 1 s for each 500 workers instead. A s
 
 **Tests.** `test_view_deltas.py` compares every view of a worker with the leader's, under loss, duplication, reordering and restarts, with three mutations. Small fleets never skip
 a review, so 296 seeds also ran with the longest intervals forced, without a violation. `test_large_fleet_intervals.py` keeps four.
+
+## Where the rest goes
+
+Thread CPU time around each part, at 240 workers, with the leader alone on a core of a host with a load average of 20 to 45. The timers add about a tenth.
+
+| Part | Calls a second | µs a call | Cores |
+|---|---|---|---|
+| `recv`, TLS and framing | 1,345 | 41 | 0.056 |
+| The read scheduler's rounds | 81 | 205 | 0.017 |
+| Decoding, and the handlers of heartbeats and votes | 1,320 | 27 | 0.036 |
+| Views and witnesses, with their `send` | 322 | 61 | 0.020 |
+| Ticks, reviews, drafts, commits and the status | | | 0.032 |
+| The other coordinators | | | 0.009 |
+| etcd's client, the HTTP API and the event loop | | | 0.046 |
+
+Reading the 1,200 heartbeats alone takes half of the target of 0.1 cores, before any handler runs. So it needs fewer heartbeats, which delays the detection of a crash, or a native read loop.
+
+| Change | Result |
+|---|---|
+| A TLS record with one small frame skips the parser. At most 100 workers a second get a periodic witness. A repeated heartbeat is handled in full once a second, not twice. Three values are no longer recomputed. The testbed's coordinators read the clock without the model's guards, as deployed ones do | 0.215, 0.205 and 0.197 cores before, and 0.199, 0.200 and 0.179 after, alternately. The median overhead was 0.12 to 0.13 s before, and 0.14 to 0.16 s after. Each alone is below the noise |
+| Rounds 50 ms apart instead of 10. Not kept | 0.02 cores less in one pair of runs, none in another, and 60 to 90 ms more overhead |
+| A fresh process instead of a fork, also with huge pages. Not kept | 0.200 and 0.193 cores, against 0.208 |
+
+At 960 workers the leader needed 0.44 cores, with 0.35 s of overhead. At 2,000, whose mocks shared one saturated core, it used 0.78 cores and committed all 15 due steps without an election, with 2.4 s.
+With three mock processes and the coordinators on three cores, 2,000 workers did not reach a healthy start within 120 s.
+
+**A fifth of a core.** With four busy processes on each coordinator's core, ten steps kept their 2 s period without an election, and the leader used 0.18 cores.
+**Wrong guess:** the earlier overload runs did not give it a fifth. Their busy processes had their own sessions, so the kernel's autogroups left it 0.08 cores. Such a run now had 4.7 s between commits.

@@ -38,9 +38,10 @@ Speeds are not balanced yet. They belong into `StagePlan.needs_learner` and the 
 | A survivor whose streams fill its link | It starts no step during the copy. 33 s before, 23 s now |
 | An export during a copy | Its pin waits for the spill, as a learner's did |
 | A drain with 25 s steps and a fast copy | The learner copies again after the next commit, and so starts its first step in time |
+| A survivor that nobody can dial | A stage's only holder opens a bulk connection to each learner, which the learner's requests then use |
 | A cut boundary with shards | Holders relay their input streams, not their step records, which have no inputs with shards |
 
-Three stay open. A survivor that became undialable just before its peers crashed serves no copy, although it could dial its learners. A lone returning holder's replay (10 s in the test) and the copy (19 s) run in series. Copying its checkpoint first only moves
+Two stay open. A lone returning holder's replay (10 s in the test) and the copy (19 s) run in series. Copying its checkpoint first only moves
 the replay to the spare, so the fix is a shorter replay. And with 25 s steps, a successor whose copy takes 12 s still starts its first step late.
 
 ## Measurements
@@ -63,7 +64,19 @@ The last row counts `placement/`, `worker/dial_probes.py`, and the leader's file
 the throttle. Two further uses go through the alias `PROGRESS_TIMEOUT_S`. So placement is no smaller: the dial probes took what the rules gave up.
 
 `benchmarks/placement.py` on the same loaded host took 0.2 s for a start (0.15 s before), and 56 ms for a reclaim without spares (3 ms before).
-Copies under the measured fleet's speeds have not been counted.
+
+**Copies without a fault.** Four stages of ten holders with four shards ran for ten simulated minutes at the speeds recorded on 240 machines, once without spares and once with four. Neither run made a copy.
+
+**An overloaded job.** A sharded job of 120 servers on one host had twice fallen behind for good, with 15 elections. Its conditions were repeated with three stages of ten holders and four shards, once each:
+
+| | Simulator, at the reference job's sizes | Real processes at 1:100, on four cores |
+|---|---|---|
+| Faults | A third of the servers three times slower; 6 drain, 6 crash | 8 servers at a quarter of their CPU; 6 drain, 6 crash |
+| The largest backlog | 15 steps | 10 s |
+| After the return of 12 empty servers | All 12 copies ended within 22 s, and the backlog within 62 s | All stages had ten holders within 40 s, and the last steps took 1.2 to 1.4 s |
+| Elections | None | None |
+
+So it did not collapse at this size. The cause of the original runs stays unknown, although their elections match those that the backoff has since ended.
 
 ## What failed
 
