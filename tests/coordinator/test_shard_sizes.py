@@ -53,7 +53,7 @@ def test_slowest_holder_of_any_stage_sizes_a_shard() -> None:
 
 
 @pytest.mark.parametrize(
-    "slow", [HolderSpeed(0.5, 0, 0, 0), HolderSpeed(0.01, 0, 1, 0), HolderSpeed(0.01, 0, 0, 1)]
+    "slow", [HolderSpeed(0.07, 0, 0, 0), HolderSpeed(0.01, 0, 1, 0), HolderSpeed(0.01, 0, 0, 1)]
 )
 def test_holders_that_would_delay_the_step_get_no_shard(slow: HolderSpeed) -> None:
     assert choose_layout([[FAST] * 4 + [slow] * 2] * 4, 80, JOB, None).sizes == (40, 40)

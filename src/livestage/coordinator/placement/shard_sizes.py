@@ -16,6 +16,8 @@ from livestage.protocol.speeds import HolderSpeed
 
 MIN_GAIN = 1.03
 """The predicted gain for which a layout changes, or gets a further shard, which adds gradient traffic."""
+MIN_WORK_RATIO = 0.25
+"""Of a holder's usual microbatches. A slower holder adds little, and often starts a step behind."""
 
 
 class Layout(NamedTuple):
@@ -118,6 +120,9 @@ def choose_layout(
         ):
             layouts.insert(0, previous)
         for layout in layouts:
+            min_size = min(sum(map(layout.sizes.__getitem__, shards)) for shards in costs)
+            if min_size < MIN_WORK_RATIO * usual_size and len(groups) > MIN_AUTO_SHARD_COUNT:
+                continue
             period_s = _estimate_period_s(costs, layout.sizes)
             scores[layout] = period_s * MIN_GAIN ** (len(groups) - (layout == previous))
     halves = microbatch_count - microbatch_count // 2, microbatch_count // 2  # Some holder computes both.
