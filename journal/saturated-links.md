@@ -26,3 +26,18 @@ The cost: for 10 s after most holders had a gap of over 0.5 s, a crash is notice
 
 With 1.3 s or more, steps took 7 to 13 s where about 4 s would do. [Further rules](bugs/saturated-links-cause-failovers.md) fixed that, except in a job's first steps. A window of unacknowledged
 payloads would bound the queue, but adds a message to every hop.
+
+## A second shard on a full link
+
+Two shards on four holders, in the simulator. A holder whose polls were queued reported that it was cut off, so others also got its shard. Their queues then differed, and the leader
+dropped the holder with the longest, since its estimate for a second shard counted the link's time only once. Commits from 30 to 60 s:
+
+| Change | Streams of 260 kB, seeds 0, 2 and 4 | 320 kB, seed 1 |
+|---|---|---|
+| None | 3, 4, 3 | 2 |
+| Each shard costs the link's time | 9, 9, 9 | 3 |
+| And a poll counts as unanswered only once the source's answer is overdue, or after 3 s in the first step | 11, 9, 8 | 9 |
+| Seeds without a change of source | 11 | 9 |
+
+Three of those twenty seeds still have two to seven changes of source in their first 30 s, and none after that. Counting a gap in the first step's heartbeats as recurring changed no seed.
+Nine real workers without shards, at 8 Mbps and with streams of 1.5 s, changed no source in 13 steps, even before these changes.

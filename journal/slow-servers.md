@@ -48,8 +48,8 @@ another is 15% faster. Holders without a leading shard still compute one, so the
 
 **Two members share their round trip.** Each probes at its step's start. For the later of two replicas, that is when streams fill both links, so it
 measured 0.8 s for a link of 3 ms, lost its shard, and steps on saturated links took 7 s instead of 2.2. The shortest of all polls did not help, nor did the
-sum of the shortest one-way times, since both ends had a queue. Each poll now carries its sender's measurement, and the shorter one counts. Still open:
-the estimate for a second shard omits its load on the link, so a holder that is dropped for another reason slows such a job (3 steps in 30 s, where `e2b74d0c` made 8).
+sum of the shortest one-way times, since both ends had a queue. Each poll now carries its sender's measurement, and the shorter one counts.
+The estimate for a second shard at first [omitted its load on the link](saturated-links.md#a-second-shard-on-a-full-link).
 
 **Fast servers are shared among the stages.** A server is slow if its median over one to five minutes is twice the time of the
 slowest stage's fastest holder. A stage that has fewer fast members than its share, and than commits wait for, takes a fast spare or a member

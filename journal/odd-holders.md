@@ -1,0 +1,60 @@
+# The odd holder, and what else uneven servers cost
+
+## Problem
+
+Shards went to fixed pairs of holders, so a stage's ninth holder added nothing, and one crash in a fleet without spares cost all stages a fifth shard.
+Saturated on 240 machines, executors also waited for 28% of the time, and one slow server shrank its shard in all 24 stages.
+
+## Options, in a model
+
+24 stages get random servers with the speeds of real traces. A rule sees two steps, and is scored on the next two, or on the third for family 25. Each figure is the slowest holder's
+work in median microbatches of 128, as predicted and as it then was, in the mean of five fleets. *Packing* gives each shard, from the largest, to the two holders of each stage that end it first, and searches for the sizes.
+
+| Rule | Zen 5, 10 holders | Zen 5, 9 holders | Family 25, 10 holders | Family 25, 9 holders |
+|---|---|---|---|---|
+| Pairs | 34.9, 49.6 | 40.9, 60.2 | 42.0, 85.0 | 51.3, 84.3 |
+| Packing with one further shard | 34.3, 50.4 | 40.6, 59.7 | 40.5, 83.0 | 47.9, 76.9 |
+| Packing with two | 34.0, 52.4 | 38.7, 57.0 | 39.2, 83.4 | 46.2, 76.9 |
+| Pairs, with the same mix of speeds in all stages | 32.2, 41.7 | 36.8, 50.2 | 36.4, 89.8 | 39.3, 95.7 |
+| Limit for that placement: each holder's work follows its predicted speed | 32.1, 51.3 | 35.2, 54.8 | 35.9, 80.4 | 42.0, 77.4 |
+
+The second figures depend on a few outliers, so their small differences mean nothing. Three findings hold:
+
+- **No layout removes the gap between the two figures.** It is the change of speed from step to step. On Zen 5, a server's time has a deviation of 15%, and correlates by 0.85 with its next step and by 0.5 to 0.7 with that of minutes later.
+- **Packing gains only for an odd count,** and then its best layouts end in three half-size shards. A small shard between the odd holder and another only displaces that one's work.
+- **Moving servers gains 8% in the prediction, but 1.4% in the simulator,** which had the Zen 5 speeds, 24 stages and 16,384 tokens in 64 microbatches: 3.47 s against 3.52 s, in one run each, with a strict ranking in the first. There, as on the real machines, the period is half of the latency,
+  and the slowest holder is busy for less. I had expected the slow server to set the period. Each exchange costs two copies, so it is not built. A strict ranking alone gave 3.54 s.
+
+## Decisions
+
+**The last three holders of an odd count form a ring,** with `update_delay = 1`: each two of them compute one of three shards. The layout is stored as before. The number of holders for which it
+was chosen is only advice and stays in the leader's memory, so after an election up to three steps have no ring and are slower.
+
+| One run each in the simulator, four stages, 8,192 tokens | Pairs | Ring | Gradient MB a holder and step |
+|---|---|---|---|
+| 9 equal holders: period | 1.69 s | 1.58 s | 32.6, then 38.4 |
+| 5 equal holders | 3.00 s | 2.57 s | 21.1, then 36.8 |
+| 5 holders at 200 Mbps, three stages: period, and the longest step | 3.50 s, 4.5 s | 3.47 s, 6.0 s | 22.6, then 24.0 |
+
+On slow links the ring is tried and given up, which costs the longer step. On 36 real machines in four stages, with 16,384 tokens and alternating runs, `0d8f9f1f` made 7,702 and 7,807 tokens a second,
+and `f539e1ba` 8,429 and 8,280. The second also has the changes for latency, so the ring's own share of those 8% is not known.
+
+**A holder gets at least a quarter of the usual work, or none,** unless only two shards are left. A very slow holder that only checks a shard is often a step behind. When a layout gave it one microbatch, that step took 4 to 4.6 s instead of 2.
+In `benchmarks.reclaim_and_return` with three stages and lasting speeds, the longest stalls of the reclaim and the return fell from 2.53 and 3.12 s to 1.62 and 0.74 s on seed 0. Seed 2 did not change. Estimating such a holder's unmeasured weight gradients changed nothing.
+
+## The targets, in the simulator
+
+`"auto"`, the delay and a backlog, one run each. The first row has 24 stages and 40 microbatches, and the others three stages of equal servers.
+
+| Case | Measured | Target |
+|---|---|---|
+| Recorded speeds of family 25: the slowest holder's mean time over nine steps, in medians of a quarter batch | 1.39, and 1.73 for each step's own slowest | 1.3 |
+| Settled period with one server at a third of the CPU; a tenth of the link; 45 ms further away | 1.65; 1.63; 1.52 s | 1.05 times the 1.65 s with it switched off |
+| The steps before those settle | Up to 4.2; 5.5; 1.5 s | |
+| The stall of a crash or a freeze without a third source | 1.13 s | 0.5 s and a shard's 1.1 s |
+
+## What stands in the way
+
+- A layout is chosen three steps ahead, and in those recordings a server's speed changes by more than any rule above gains. Absorbing that needs a second uncommitted step.
+- 200 servers leave 16 of 24 stages with eight holders, so the others' ninth still adds nothing. Equal servers are then 25% slower than 240, where 20% would be proportional. Only stages that share a server could close that.
+- The pipeline's fill grows with the size of a microbatch, and bounds the period at 24 stages. With 256 tokens in each, a forward pass of 37 ms crossed a real stage in about 92 ms.
