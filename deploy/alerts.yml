@@ -158,6 +158,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A worker has a problem or is quarantined. Run livestage status --workers."
+      - alert: LivestageSlowHolder
+        expr: |
+          max by (job) (job:livestage_condition:max{kind="slow_holder"})
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A holder delays every commit. Run livestage status."
       - alert: LivestageBacklogHigh
         expr: |
           max by (job) (job:livestage_condition:max{kind="backlog_high"})

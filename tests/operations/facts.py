@@ -10,6 +10,7 @@ from livestage.protocol.status import (
     Halt,
     HaltReason,
     JobState,
+    SlowHolder,
     StageStatus,
     StorageStatus,
     StoreMemberState,
@@ -223,6 +224,19 @@ CASES = [
     (create_facts(last_commit_time=UNIX_TIME - 40), "feed_idle", "notice", "40 s"),
     (create_facts(last_commit_time=UNIX_TIME - 1200), "feed_idle", "critical", "20 min"),
     (create_facts(tail=1000), "backlog_high", "warning", "900 batches"),
+    (create_facts(tail=550, backlog_byte_share=0.99), "backlog_high", "warning", "99% of the queue's bytes"),
+    (
+        create_facts(slow_holders=(SlowHolder(stage=0, worker="w1", delay_s=1.5),)),
+        "slow_holder",
+        "warning",
+        "w1 delays every commit: it votes 1.50 s after",
+    ),
+    (
+        create_facts(members=dict.fromkeys(HOSTS, DOWN | {"problem": "404"})),
+        "store_majority_lost",
+        "critical",
+        "(404)",
+    ),
     (create_facts(last_non_finite_step=100), "non_finite_step", "warning", "Step 100"),
     (
         create_facts({"w0": {"drain_deadline": UNIX_TIME + 45}}, drains_at_risk=(AT_RISK,)),

@@ -279,6 +279,7 @@ class _BackupWriter:
                     client,
                     self._work_path,
                     full_state=True,
+                    is_private=True,
                     on_progress=lambda *progress: self._on_progress("Exporting", *progress),
                 )
             except InvalidInputError:

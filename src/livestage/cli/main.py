@@ -13,6 +13,7 @@ import signal
 import sys
 from collections.abc import Sequence
 
+from livestage import __version__
 from livestage.executor.hash_seed import restart_with_fixed_hash_seed
 from livestage.protocol.errors import LivestageError
 
@@ -119,9 +120,7 @@ def main(arguments: Sequence[str] | None = None) -> None:
         print(format_help())
         return
     if name == "--version":
-        from importlib.metadata import version
-
-        print(f"livestage {version('livestage')}")
+        print(f"livestage {__version__}")
         return
     if name not in COMMANDS:
         matches = difflib.get_close_matches(name, COMMANDS, n=1)

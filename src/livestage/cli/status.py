@@ -11,6 +11,7 @@ from livestage.cli.output import escape_text, format_table, print_json
 from livestage.protocol.health import Severity
 from livestage.protocol.status import (
     ClusterStatus,
+    CoordinatorStatus,
     HaltReason,
     MigrationStatus,
     StoreMemberState,
@@ -143,6 +144,7 @@ def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
         "Coordinators",
         f"{len(status.live_coordinators)} of {len(status.coordinators)} live, led by {status.leader}",
     )
+    yield "Software", _describe_versions(status)
     yield from _describe_storage(status)
     if status.store_members:
         healthy_count = sum(member.state is StoreMemberState.HEALTHY for member in status.store_members)
@@ -161,6 +163,19 @@ def _describe_rows(status: ClusterStatus) -> Iterator[tuple[str, str]]:
         yield from ((label, line) for line in lines[:MAX_LISTED_NAMES])
         if len(lines) > MAX_LISTED_NAMES:
             yield label, f"{len(lines) - MAX_LISTED_NAMES} more: see --json"
+
+
+def _describe_versions(status: ClusterStatus) -> str:
+    """Name the nodes of every version but the most frequent."""
+    nodes: list[CoordinatorStatus | WorkerStatus] = [*status.coordinators, *status.workers]
+    names: dict[str, list[str]] = {}
+    for node in nodes:
+        if node.is_live and node.software_version:
+            names.setdefault(node.software_version, []).append(node.name)
+    return "; ".join(
+        f"{version} on {format_names(group) if index else f'{len(group)} nodes'}"
+        for index, (version, group) in enumerate(sorted(names.items(), key=lambda item: -len(item[1])))
+    )
 
 
 def _describe_storage(status: ClusterStatus) -> Iterator[tuple[str, str]]:
@@ -229,7 +244,8 @@ def _format_workers(status: ClusterStatus) -> str:
                 _describe_role(worker),
                 stage,
                 version,
+                worker.software_version or "-",
                 ", ".join(notes),
             )
         )
-    return format_table(("WORKER", "ADDRESS", "ZONE", "ROLE", "STAGE", "VERSION", "NOTES"), rows)
+    return format_table(("WORKER", "ADDRESS", "ZONE", "ROLE", "STAGE", "VERSION", "SOFTWARE", "NOTES"), rows)

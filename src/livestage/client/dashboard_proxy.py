@@ -61,6 +61,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
             self._send_error(
                 HTTPStatus.FORBIDDEN, ErrorCode.FORBIDDEN, "Open the URL that `livestage dashboard` printed."
             )
+        elif not separator:  # The page's URLs are relative to the directory.
+            self._send_body(HTTPStatus.FOUND, "text/plain", b"", Location=f"/{token}/")
         elif separator + path in self.server.assets:
             self._send_body(HTTPStatus.OK, *self.server.assets[separator + path])
         elif separator + path not in FORWARDED_PATHS:
@@ -89,10 +91,11 @@ class _RequestHandler(BaseHTTPRequestHandler):
         else:
             self._send_body(status, "application/json", msgspec.json.encode(ErrorResponse(code, message)))
 
-    def _send_body(self, status: HTTPStatus, content_type: str, body: bytes) -> None:
+    def _send_body(self, status: HTTPStatus, content_type: str, body: bytes, **headers: str) -> None:
         self.send_response(status)
         for name, value in {
             **DASHBOARD_HEADERS,
+            **headers,
             "Content-Type": content_type,
             "Content-Length": len(body),
         }.items():

@@ -64,16 +64,20 @@ def export_snapshot(
     full_state: bool = False,
     timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
     on_progress: ProgressCallback | None = None,
+    is_private: bool = False,
 ) -> int:
     """Durably replace `output` with a snapshot of one committed step, and return that step.
 
     The step is at least the head at the time of the call. `full_state` adds the optimizer state.
     `timeout_s` limits the time without progress, not the whole export. A failure leaves `output` unchanged.
+    `is_private` gives the file mode 0600, instead of the umask's or that of the file that it replaces.
     """
     if output.is_dir() or not output.parent.is_dir():
         raise InvalidInputError(f"output = {str(output)!r}: expected a file in an existing directory")
     cluster, manifest = _ApiCluster(client), client.get_manifest()
-    return download_snapshot(cluster, client.config.tls, manifest, output, full_state, timeout_s, on_progress)
+    return download_snapshot(
+        cluster, client.config.tls, manifest, output, full_state, timeout_s, on_progress, is_private
+    )
 
 
 def download_snapshot(
@@ -84,11 +88,12 @@ def download_snapshot(
     full_state: bool,
     timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
     on_progress: ProgressCallback | None = None,
+    is_private: bool = True,
 ) -> int:
     sources, hash_seed = cluster.get_sources(None), manifest.fingerprint.get(HASH_SEED_VARIABLE)
     try:
         with (
-            contextlib.closing(SnapshotSink(output, full_state, hash_seed)) as sink,
+            contextlib.closing(SnapshotSink(output, full_state, hash_seed, is_private)) as sink,
             Peer(tls, manifest.job_id) as peer,
             contextlib.closing(DownloadPool(peer, sink)) as pool,
         ):

@@ -1,8 +1,10 @@
 """Writes downloaded chunks straight to their offsets in a snapshot file."""
 
 import bisect
+import contextlib
 import os
 import secrets
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -80,8 +82,12 @@ class SnapshotSink:
     `path` changes only in `finish`. The owner calls `close` in every case.
     """
 
-    def __init__(self, path: Path, full_state: bool, hash_seed: str | None = None) -> None:
+    def __init__(
+        self, path: Path, full_state: bool, hash_seed: str | None = None, is_private: bool = True
+    ) -> None:
+        """Without `is_private`, the umask gives a new file its mode, and a replaced one keeps its own."""
         self._path = path
+        self._is_private = is_private
         self._full_state = full_state
         self._hash_seed = hash_seed
         self._create_file()
@@ -149,6 +155,9 @@ class SnapshotSink:
         check_invariant(
             written_bytes == self._file_size, f"wrote {written_bytes} of {self._file_size} snapshot bytes"
         )
+        if not self._is_private:
+            with contextlib.suppress(FileNotFoundError, PermissionError):  # FAT has no modes.
+                shutil.copymode(self._path, self._temporary_path)
         # Only a descriptor that was open during a failed writeback is certain to report the failure.
         os.fsync(self._writer.file_descriptor)
         publish_file(
@@ -162,7 +171,8 @@ class SnapshotSink:
 
     def _create_file(self) -> None:
         path = self._path.with_name(f".{self._path.name[:200]}.{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
-        self._writer = ExtentWriter(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
+        mode = 0o600 if self._is_private or self._path.exists() else 0o666
+        self._writer = ExtentWriter(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode))
         self._temporary_path = path.absolute()
 
     def _create_layout(self) -> None:

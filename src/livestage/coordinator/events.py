@@ -3,7 +3,7 @@
 The last observation is stored with the events, so a new leader continues from its predecessor's.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,10 +17,12 @@ from livestage.protocol.text import format_duration, format_size
 LEADER_TIME_INTERVAL_S = 2.0
 MIN_OUTAGE_S = LEADER_TIME_INTERVAL_S + 5.0
 """An ordinary failover leaves a shorter gap in `Observation.leader_unix_time`."""
+REPEAT_INTERVAL_S = 600.0
 
 _UNRECORDED_CONDITIONS = (
     ConditionKind.NON_FINITE_STEP,
     ConditionKind.WORKER_QUARANTINED,
+    ConditionKind.SLOW_HOLDER,
     ConditionKind.STARTING,
 )
 """The log, an incident or the election says the same."""
@@ -72,17 +74,20 @@ def derive_events(
                 old or _WorkerObservation(), replace(worker, is_live=is_live), status.unix_time
             )
     conditions, stages = ({}, {}) if is_settled else (dict(previous.conditions), dict(previous.stages))
-    for kind, condition in _select_recorded_conditions(status).items():
+    current = _select_recorded_conditions(status)
+    for kind, start in previous.conditions.items():  # An end precedes the condition that replaces it.
+        if kind not in conditions and kind not in current:
+            duration = format_duration(max(0.0, status.unix_time - start.unix_time))
+            severity = Severity.NOTICE if status.severity is Severity.CRITICAL else Severity.OK
+            message = f"Ended after {duration}: {start.message}"
+            events.append(Event(status.unix_time, f"{kind}_ended", severity, message))
+    for kind, condition in current.items():
         event = previous.conditions.get(kind)
         if event is None or not set(condition.stages) <= set(previous.stages.get(kind, ())):
             events.append(Event(status.unix_time, kind, condition.severity, condition.message))
             start_time = status.unix_time - condition.elapsed_s if event is None else event.unix_time
             event = replace(events[-1], unix_time=start_time)
         conditions[kind], stages[kind] = event, tuple(sorted({*condition.stages, *stages.get(kind, ())}))
-    for kind, start in previous.conditions.items():
-        if kind not in conditions:
-            message = f"Ended after {format_duration(status.unix_time - start.unix_time)}: {start.message}"
-            events.append(Event(status.unix_time, f"{kind}_ended", Severity.OK, message))
     return Observation(status.term, workers, conditions, leader_unix_time, stages), events
 
 
@@ -91,6 +96,22 @@ def describe_incident(incident: Incident) -> Event | None:
         return None
     severity = Severity.NOTICE if incident.kind in _NOTICE_INCIDENTS else Severity.WARNING
     return Event(incident.unix_s, incident.kind, severity, f"{incident.message}.")
+
+
+class RepeatFilter:
+    """Drops the warnings that repeat a recent one, which would displace the rest of the bounded history."""
+
+    def __init__(self) -> None:
+        self._recorded_times: dict[str, float] = {}
+
+    def select_events(self, events: Iterable[Event], now: float) -> Iterator[Event]:
+        times = self._recorded_times = {
+            message: time for message, time in self._recorded_times.items() if now - time < REPEAT_INTERVAL_S
+        }
+        for event in events:
+            if event.severity.is_healthy or event.message not in times:
+                times[event.message] = now
+                yield event
 
 
 def describe_migration(migration: MigrationStatus) -> Event | None:

@@ -114,8 +114,8 @@ def list_conditions(facts: CoordinatorFacts) -> tuple[Condition, ...]:
     """
     conditions = [*_check_store(facts), *_check_coordinators(facts), *_check_storage(facts)]
     if isinstance(facts, ClusterFacts):
-        conditions += [*_check_progress(facts), *_check_feed(facts), *_check_workers(facts)]
-        conditions += [*_check_links(facts), *_check_backup(facts)]
+        conditions += [*_check_progress(facts), *_check_speeds(facts), *_check_feed(facts)]
+        conditions += [*_check_workers(facts), *_check_links(facts), *_check_backup(facts)]
     return tuple(sorted(conditions, key=lambda condition: list(Severity).index(condition.severity)))
 
 
@@ -124,10 +124,20 @@ def assess_cluster(facts: ClusterFacts) -> ClusterStatus:
     severity = conditions[0].severity if conditions else Severity.OK
     waiting = ", waiting for the next batch" if facts.head == facts.tail else ""
     summary, advice = f"Healthy at step {facts.head}{waiting}.", None
+    if is_idle := (idle_s := _get_idle_time(facts)) > FEED_IDLE_NOTICE_S:
+        summary = (
+            f"Idle at step {facts.head}: no batch has arrived for {format_duration(idle_s)}. "
+            f"The feed's usual gaps are {format_duration(_get_feed_period(facts))}."
+        )
     if conditions and (not severity.is_healthy or conditions[0].kind in (Kind.PAUSED, Kind.FEED_IDLE)):
         summary, advice = conditions[0].message, conditions[0].advice
     return ClusterStatus(
-        **asdict(facts), severity=severity, summary=summary, advice=advice, conditions=conditions
+        **asdict(facts),
+        severity=severity,
+        summary=summary,
+        advice=advice,
+        conditions=conditions,
+        is_idle=is_idle,
     )
 
 
@@ -140,8 +150,10 @@ def _check_store(facts: CoordinatorFacts) -> Iterator[Condition]:
     healthy_names = {member.name for member in members if member.state is StoreMemberState.HEALTHY}
     healthy_count = len(healthy_names)
     if members and healthy_count == 0:  # A healthy member has served a read, which takes a majority.
-        down = [member.name for member in members if member.state is StoreMemberState.DOWN]
-        cause = f"no answer from {format_names(down)}" if down else "its members do not reach each other"
+        cause = "its members do not reach each other"
+        if down := [member for member in members if member.state is StoreMemberState.DOWN]:
+            problems = "; ".join(dict.fromkeys(str(member.problem) for member in down))
+            cause = f"requests to {format_names([member.name for member in down])} fail ({problems})"
         advice = (
             "Start the etcd members, or restore the network between them; etcd also dials its peers through "
             "an HTTPS_PROXY in its environment, so unset that. But stop and replace a member that was down "
@@ -353,11 +365,12 @@ def _describe_halt(halt: Halt) -> Condition:
     return Condition(Kind.HALTED, CRITICAL, message, _HALT_ADVICE[halt.reason], stages)
 
 
+def _count_spares(facts: ClusterFacts) -> int:
+    return sum(w.role is Role.SPARE and w.is_live and not (w.is_draining or w.problem) for w in facts.workers)
+
+
 def _get_replacement_advice(facts: ClusterFacts, stages: list[StageStatus]) -> str:
-    spare_count = sum(
-        w.role is Role.SPARE and w.is_live and not (w.is_draining or w.problem) for w in facts.workers
-    )
-    if spare_count < sum(not stage.learners for stage in stages):
+    if _count_spares(facts) < sum(not stage.learners for stage in stages):
         return "Start or uncordon servers."
     offline = {name for stage in stages for name in stage.offline}
     delays_s = {
@@ -387,21 +400,43 @@ def _check_feed(facts: ClusterFacts) -> Iterator[Condition]:
     if facts.last_non_finite_step == facts.head:
         message = f"Step {facts.head} was not applied: its loss or gradient is not finite."
         yield Condition(Kind.NON_FINITE_STEP, WARNING, message, "Check the feed.")
-    if backlog > HIGH_BACKLOG_SHARE * facts.backlog_limit:
-        message = f"{backlog} batches wait. At {facts.backlog_limit}, producers get backpressure."
+    share, limit = max(
+        (backlog / facts.backlog_limit, "max_pending_batches"),
+        (facts.backlog_byte_share, "the queue's bytes"),
+    )
+    if share > HIGH_BACKLOG_SHARE:
+        message = f"{backlog} batches wait, {share:.0%} of {limit}. At 100%, producers get backpressure."
         yield Condition(Kind.BACKLOG_HIGH, WARNING, message, "If this persists, feed fewer batches.")
+    if (idle_s := _get_idle_time(facts)) > max(FEED_IDLE_NOTICE_S, OVERDUE_FACTOR * _get_feed_period(facts)):
+        # A feed with long bursts has few gaps among the recent steps, so a similar gap is only a notice.
+        critical_s = max(FEED_IDLE_CRITICAL_S, facts.longest_commit_interval_s / MIN_RECURRENCE_RATIO)
+        message = f"No batch has arrived for {format_duration(idle_s)}."
+        advice = "Check that the feed runs and has new data."
+        yield Condition(
+            Kind.FEED_IDLE, CRITICAL if idle_s > critical_s else NOTICE, message, advice, elapsed_s=idle_s
+        )
+
+
+def _get_idle_time(facts: ClusterFacts) -> float:
     start_time = facts.ready_time if facts.last_commit_time is None else facts.last_commit_time
-    if backlog == 0 and start_time is not None and facts.state is JobState.RUNNING:
-        idle_s, recurring_s = facts.unix_time - start_time, facts.longest_commit_interval_s
-        period_s = recurring_s if facts.feed_period_s is None else facts.feed_period_s
-        if idle_s > max(FEED_IDLE_NOTICE_S, OVERDUE_FACTOR * period_s):
-            # A feed with long bursts has few gaps among the recent steps, so a similar gap is only a notice.
-            is_critical = idle_s > max(FEED_IDLE_CRITICAL_S, recurring_s / MIN_RECURRENCE_RATIO)
-            message = f"No batch has arrived for {format_duration(idle_s)}."
-            advice = "Check that the feed runs and has new data."
-            yield Condition(
-                Kind.FEED_IDLE, CRITICAL if is_critical else NOTICE, message, advice, elapsed_s=idle_s
-            )
+    is_waiting = facts.head == facts.tail and facts.state is JobState.RUNNING
+    return facts.unix_time - start_time if is_waiting and start_time is not None else 0.0
+
+
+def _get_feed_period(facts: ClusterFacts) -> float:
+    return facts.longest_commit_interval_s if facts.feed_period_s is None else facts.feed_period_s
+
+
+def _check_speeds(facts: ClusterFacts) -> Iterator[Condition]:
+    for slow in facts.slow_holders:
+        message = (
+            f"{slow.worker} delays every commit: it votes {slow.delay_s:.2f} s after the first holder of "
+            f"stage {slow.stage}, in steps of {facts.step_time_s or 0.0:.2f} s."
+        )
+        advice = "Check its CPU, disk and link. Another server takes over by itself."
+        if not (facts.stages[slow.stage].learners or _count_spares(facts)):
+            advice = "Check its CPU, disk and link. No server is free to replace it: start or uncordon one."
+        yield Condition(Kind.SLOW_HOLDER, WARNING, message, advice)
 
 
 def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:

@@ -54,6 +54,7 @@ class ConditionKind(enum.Enum):
     DRAIN_AT_RISK = "drain_at_risk"
     LOW_REDUNDANCY = "low_redundancy"
     FLEET_TOO_SMALL = "fleet_too_small"
+    SLOW_HOLDER = "slow_holder"
     WORKER_PROBLEM = "worker_problem"
     WORKER_QUARANTINED = "worker_quarantined"
 

@@ -36,6 +36,8 @@ class CurvePoint(Struct, frozen=True, kw_only=True):
     last_unix_time: float
     max_interval_s: float
     """The longest time between two consecutive commits of these steps."""
+    max_step_s: float | None = None
+    """The longest time from a step's batch or predecessor to its commit, if this coordinator measured any."""
     loss_count: int
     mean_loss: float | None
     min_loss: float | None

@@ -108,6 +108,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     address: str
     zone: str
     is_permanent: bool
+    software_version: Annotated[str, Meta(max_length=64)] = ""
     refusal: str | None
     """Why this worker cannot run the job: the fingerprint probe that differs."""
     drain_remaining_s: float | None

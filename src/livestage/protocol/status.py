@@ -62,7 +62,9 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     is_permanent: bool
     durable_version: int
     problem: str | None
-    """A refusal, a disk error or a failed migration."""
+    """A refusal, a disk error, a failed migration or a duplicate name."""
+    software_version: str = ""
+    """Empty until the worker has reported to this leader."""
     counters: WorkerCounters
     drain_deadline: float | None = None
     """The Unix time at which a draining server will be taken."""
@@ -103,6 +105,15 @@ class Bottleneck(Struct, frozen=True, kw_only=True):
     """The holder's compute time in a step, or a tensor's mean time on the link."""
 
 
+class SlowHolder(Struct, frozen=True, kw_only=True):
+    """A holder for which the commits of `stage` keep waiting."""
+
+    stage: int
+    worker: str
+    delay_s: float
+    """The time from the stage's first vote to this holder's, in the last step."""
+
+
 class StorageStatus(Struct, frozen=True, kw_only=True):
     """A coordinator's disk space and automatic snapshots."""
 
@@ -119,6 +130,7 @@ class StorageStatus(Struct, frozen=True, kw_only=True):
 class CoordinatorStatus(Struct, frozen=True, kw_only=True):
     name: str
     is_live: bool
+    software_version: str = ""
     last_log_step: int = 0
     is_refilling: bool = False
     """Its log or queue lacks what was committed or acknowledged more than a few seconds ago."""
@@ -240,6 +252,7 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     step_wait_s: float
     """For how long the next step has had its batch, while the job was neither starting nor paused."""
     last_commit_time: float | None
+    """By the present clock of the leader, which may have been set since."""
     longest_commit_interval_s: float
     """The longest that recurs among the recent steps. It can also be that of two similar outages."""
     feed_period_s: float | None = None
@@ -247,6 +260,9 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     ready_time: float | None = None
     """Before the first commit, since when every stage has had two holders."""
     backlog_limit: int
+    backlog_byte_share: float = 0.0
+    """The bytes of the queued batches, over their limit."""
+    slow_holders: tuple[SlowHolder, ...] = ()
     slow_stages: tuple[int, ...] = ()
     """The next step is overdue, and model code still runs on every holder of these. It can be skipped."""
     is_waiting_for_logs: bool
@@ -307,6 +323,8 @@ class ClusterStatus(ClusterFacts, frozen=True, kw_only=True):
     """What the operator should do, if anything."""
     conditions: tuple[Condition, ...]
     """The most severe first."""
+    is_idle: bool = False
+    """No batch has arrived for 30 s. Within the feed's period, that is no condition."""
 
 
 class CommitSummary(Struct, frozen=True, kw_only=True):

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from livestage import __version__
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.environment import FileSystem, Lane
 from livestage.protocol.errors import check_invariant
@@ -397,6 +398,7 @@ class WorkerMachine:
             address=config.address,
             zone=config.zone,
             is_permanent=config.is_permanent,
+            software_version=__version__,
             refusal=report.refusal,
             drain_remaining_s=None if deadline is None else max(0.0, deadline - self._outbox.now),
             term=view.term if view else 0,

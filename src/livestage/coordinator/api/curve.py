@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Sequence
 
 from livestage.protocol.history import CurvePoint
@@ -13,6 +14,7 @@ MAX_CURVE_POINTS = 256
 MAX_STEPS_PER_READ = 16
 """A request extends each point by this many steps, so its cost does not grow with the job."""
 MAX_CACHED_POINTS = 16 * MAX_CURVE_POINTS
+MAX_STEP_TIMES = 1 << 16
 
 
 class Curve:
@@ -21,6 +23,17 @@ class Curve:
         self._read_commits = read_commits
         self._points: dict[tuple[int, int], CurvePoint] = {}
         """By first step and stride, the least recently used first."""
+        self._step_times_s: OrderedDict[int, float] = OrderedDict()
+        """The log has only the times of the commits, which the feed sets while the job keeps up."""
+
+    def record_step_time(self, step: int, duration_s: float) -> None:
+        self._step_times_s[step] = duration_s
+        if len(self._step_times_s) > MAX_STEP_TIMES:
+            self._step_times_s.popitem(last=False)
+
+    async def _read_steps(self, first_step: int, last_step: int) -> list[CurvePoint]:
+        records = await self._read_commits(first_step, last_step)
+        return [_create_point(record, self._step_times_s.get(record.step)) for record in records]
 
     async def read_points(
         self, first_step: int, head: int, trimmed: Sequence[CurvePoint] = ()
@@ -42,7 +55,7 @@ class Curve:
         step = _get_next_step(points[-1]) if points else first_log_step
         if step > head:
             return points
-        points += map(_create_point, await self._read_commits(step, min(head, step + STEPS_PER_SEGMENT - 1)))
+        points += await self._read_steps(step, min(head, step + STEPS_PER_SEGMENT - 1))
         return _merge_to_stride(points, _compute_stride(points[0].step, points[-1].step))
 
     async def _extend_point(self, start: int, stride: int, head: int) -> CurvePoint:
@@ -50,7 +63,7 @@ class Curve:
         next_step = start + sum(part.step_count for part in parts)
         last_step = min(head, _align_step(start + 1, stride) - 1, next_step + MAX_STEPS_PER_READ - 1)
         if next_step <= last_step:
-            parts += map(_create_point, await self._read_commits(next_step, last_step))
+            parts += await self._read_steps(next_step, last_step)
         self._points.pop((start, stride), None)
         point = self._points[start, stride] = functools.reduce(_merge_points, parts)
         if len(self._points) > MAX_CACHED_POINTS:
@@ -92,7 +105,7 @@ def _merge_to_stride(points: Sequence[CurvePoint], stride: int) -> list[CurvePoi
     return [functools.reduce(_merge_points, group) for _, group in groups]
 
 
-def _create_point(record: CommitRecord) -> CurvePoint:
+def _create_point(record: CommitRecord, step_s: float | None) -> CurvePoint:
     loss = get_finite_loss(record)
     return CurvePoint(
         step=record.step,
@@ -100,6 +113,7 @@ def _create_point(record: CommitRecord) -> CurvePoint:
         unix_time=record.committed_unix_s,
         last_unix_time=record.committed_unix_s,
         max_interval_s=0.0,
+        max_step_s=step_s,
         loss_count=int(loss is not None),
         mean_loss=loss,
         min_loss=loss,
@@ -117,6 +131,7 @@ def _merge_points(first: CurvePoint, second: CurvePoint) -> CurvePoint:
         unix_time=first.unix_time,
         last_unix_time=second.last_unix_time,
         max_interval_s=max(first.max_interval_s, interval_s, second.max_interval_s),
+        max_step_s=max((point.max_step_s for point in points if point.max_step_s is not None), default=None),
         loss_count=loss_count,
         mean_loss=loss_sum / loss_count if loss_count else None,
         min_loss=min((point.min_loss for point in points if point.min_loss is not None), default=None),

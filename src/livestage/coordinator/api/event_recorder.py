@@ -36,6 +36,7 @@ class EventRecorder:
         self._observation = events.Observation()
         """The last one that this coordinator has read or stored."""
         self._seen_incidents: set[Incident] = set()
+        self._repeat_filter = events.RepeatFilter()
         self._seen_migrations: set[tuple[str, str]] = set()
         self._step_times_s: deque[float] = deque(maxlen=STEP_TIME_SAMPLE_COUNT)
         self._term, self._settled_time = 0, 0.0
@@ -76,7 +77,8 @@ class EventRecorder:
     def _queue_incidents(self) -> None:
         incidents = self._coordinator.list_incidents()
         new_incidents = (incident for incident in incidents if incident not in self._seen_incidents)
-        self._pending += filter(None, map(events.describe_incident, new_incidents))
+        new_events = filter(None, map(events.describe_incident, new_incidents))
+        self._pending += self._repeat_filter.select_events(new_events, time.monotonic())
         self._seen_incidents = set(incidents)
 
     def _queue_migrations(self, status: ClusterStatus) -> None:

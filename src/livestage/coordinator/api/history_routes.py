@@ -50,6 +50,12 @@ class HistoryRoutes:
         self._history = history
         self._validations = validations
         self._curve = Curve(self._read_commits)
+        coordinator.add_commit_listener(self._record_step_time)
+
+    def _record_step_time(self, record: CommitRecord) -> None:
+        """A follower that reads older commits has not waited for them."""
+        if self._coordinator.is_leader or self._coordinator.get_node().has_caught_up:
+            self._curve.record_step_time(record.step, self._coordinator.get_step_wait())
 
     def list_routes(self) -> list[web.RouteDef]:
         return [

@@ -8,6 +8,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from livestage import __version__
 from livestage.protocol.health import Condition
 from livestage.protocol.job import JobConfig
 from livestage.protocol.messages import Role
@@ -64,6 +65,9 @@ class _StatusCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         yield _create_gauge("is_leader", "1 on the leader.", self._status is not None)
+        yield _create_labelled_gauge(
+            "build_info", "1 for this software version.", "version", {__version__: 1}
+        )
         yield _create_gauge("coordinators", "Configured coordinators.", len(self._config.coordinators))
         yield _create_gauge("backlog_limit_steps", "max_pending_batches.", self._config.max_pending_batches)
         yield _create_gauge(
@@ -110,6 +114,7 @@ def _collect_job_metrics(status: ClusterStatus) -> Iterator[Metric]:
     yield _create_labelled_gauge("halt", "1 for the reason of the current halt.", "reason", reasons)
     yield _create_gauge("head_step", "The last committed step.", status.head)
     yield _create_gauge("backlog_steps", "Acknowledged batches not yet committed.", status.tail - status.head)
+    yield _create_gauge("backlog_bytes_ratio", "Queued bytes over their limit.", status.backlog_byte_share)
     yield _create_gauge("loss", "Loss of the last committed step.", status.loss)
     yield _create_gauge("step_time_seconds", "Recent time per step.", status.step_time_s)
     yield _create_gauge("rows_per_second", "Batch rows that recent steps trained on.", status.rows_per_s)
@@ -182,6 +187,8 @@ def _collect_fleet_metrics(status: ClusterStatus) -> Iterator[Metric]:
     role_counts = Counter(worker.role.value if worker.is_live else "offline" for worker in status.workers)
     roles = {role: role_counts[role] for role in (*(role.value for role in Role), "offline")}
     yield _create_labelled_gauge("workers", "Workers by role.", "role", roles)
+    versions = Counter(worker.software_version for worker in status.workers if worker.is_live)
+    yield _create_labelled_gauge("worker_versions", "Live workers by software version.", "version", versions)
     conditions = {
         "draining": sum(worker.is_draining for worker in status.workers),
         "quarantined": sum(worker.is_quarantined for worker in status.workers),

@@ -1,9 +1,10 @@
-// The loss and the time between commits, from the points of /v1/curve, and the results of /v1/validations.
+// The loss and the times of the steps, from the points of /v1/curve, and the results of /v1/validations.
 
 import { createElement, getElement, setContent } from "./dom.js";
 import { formatDateTime, formatInteger, formatNumber, formatSeconds } from "./format.js";
 
 const TREND_WINDOW_SHARE = 0.04;
+const MIN_DURATION_S = 0.001;
 const MAX_MARKER_COUNT = 256;
 const SERIES_COLORS = ["amber", "purple", "green", "red"];
 
@@ -11,8 +12,8 @@ const formatSteps = (first, last) =>
   (first === last ? `Step ${formatInteger(first)}` : `Steps ${formatInteger(first)} to ${formatInteger(last)}`);
 
 // Return about `count` intervals with round ends that cover the range.
-function listTicks(low, high, count) {
-  const minimumSpacing = (high - low || Math.abs(high) || 1) / count;
+function listTicks(low, high, count, minSpacing) {
+  const minimumSpacing = Math.max(minSpacing, (high - low || Math.abs(high) || 1) / count);
   const magnitude = 10 ** Math.floor(Math.log10(minimumSpacing));
   const spacing = magnitude * [1, 2, 5, 10, 20].find((factor) => factor * magnitude >= minimumSpacing);
   const first = Math.floor(low / spacing);
@@ -20,23 +21,25 @@ function listTicks(low, high, count) {
   return Array.from({ length }, (_, index) => (first + index) * spacing);
 }
 
-// Each point has x, a title, and y between low and high. Each of `series` has a style and markers,
+// Each point has x, a title, and y, which a point of the band alone lacks, beside low and high. Each of `series` has a style and markers,
 // which are points without low and high. The axes cover them all.
-function drawChart(id, points, { labelsX, formatY, tickCount, series = [] }) {
+function drawChart(id, points, { labelsX, formatY, tickCount, minSpacing = 0, series = [] }) {
   const all = [...points, ...series.flatMap(({ markers }) => markers)];
   const [minX, maxX] = [Math.min, Math.max].map((select) => select(...all.map(({ x }) => x)));
   if (!(minX < maxX)) return setContent(id, createElement("p", {}, "Not enough steps yet."));
-  const values = all.flatMap(({ y, low = y, high = y }) => [low, high]);
-  const ticks = listTicks(Math.min(...values), Math.max(...values), tickCount);
+  const values = all.flatMap(({ y, low = y, high = y }) => [y, low, high]).filter(Number.isFinite);
+  const ticks = listTicks(Math.min(...values), Math.max(...values), tickCount, minSpacing);
   const scaleX = (x) => (x - minX) / (maxX - minX);
-  const scaleY = (y) => 1 - (y - ticks[0]) / (ticks.at(-1) - ticks[0]);
-  const listCoordinates = (field, items = points) => items.map((point) => `${scaleX(point.x)},${scaleY(point[field])}`);
-  const width = 1 / Math.max(1, points.length - 1);
+  const scaleY = (y) => 1 - Math.max(0, y - ticks[0]) / (ticks.at(-1) - ticks[0]);
+  const listCoordinates = (field, items = points) =>
+    items.filter((point) => point[field] !== undefined).map((point) => `${scaleX(point.x)},${scaleY(point[field])}`);
+  // A point's readout reaches halfway to each adjacent point.
+  const edges = [...points.map(({ x }, index) => scaleX((x + (points[index - 1]?.x ?? x)) / 2)), scaleX(points.at(-1)?.x)];
   const svg = createElement("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none" },
     ...ticks.map(scaleY).map((y) => createElement("polyline", { class: "grid", points: `0,${y} 1,${y}` })),
     createElement("polygon", { class: "band", points: [...listCoordinates("low"), ...listCoordinates("high").reverse()] }),
     createElement("polyline", { class: "line", points: listCoordinates("y").join(" ") }),
-    ...points.map((point) => createElement("rect", { class: "readout", x: scaleX(point.x) - width / 2, width, height: 1 },
+    ...points.map((point, index) => createElement("rect", { class: "readout", x: edges[index], width: Math.max(0, edges[index + 1] - edges[index]), height: 1 },
       createElement("title", {}, point.title))),
     ...series.flatMap(({ style, markers }) => [
       createElement("polyline", { class: "series", style, points: listCoordinates("y", markers) }),
@@ -115,20 +118,28 @@ function drawLoss(curve, isLogarithmic, dataSets) {
   });
 }
 
+// Each point spans the time from its first commit to the next point's, or through the `gapS` since the last commit.
 // Steps that the leader has not read yet count with their mean interval, which is a lower bound.
-function drawIntervals(curve) {
-  const points = curve.flatMap((point, index) => {
+// The axis is logarithmic, so that an outage leaves slow steps visible.
+function drawIntervals(curve, gapS) {
+  const spans = curve.map((point, index) => {
     const [next, lastStep] = [curve[index + 1], point.step + point.step_count - 1];
-    if (!next && point.step_count === 1) return [];
-    const y = Math.max(point.max_interval_s, next ? (next.unix_time - point.last_unix_time) / (next.step - lastStep) : 0);
-    const title = `${formatSteps(point.step, next?.step ?? lastStep)}, ${formatDateTime(point.unix_time)}: ${formatSeconds(y)}`;
-    return { x: point.step, y, low: 0, high: y, title };
+    const nextS = next ? (next.unix_time - point.last_unix_time) / (next.step - lastStep) : gapS;
+    const intervalS = Math.max(point.max_interval_s, nextS, MIN_DURATION_S);
+    const title = `${formatSteps(point.step, lastStep)}, ${formatDateTime(point.unix_time)}: `
+      + `${point.max_step_s ? `${formatSeconds(point.max_step_s)} for a step, ` : ""}${formatSeconds(intervalS)} between commits`;
+    return { start: point.unix_time, end: next?.unix_time ?? point.last_unix_time + gapS, intervalS, stepS: point.max_step_s, title };
+  }).filter(({ start, end }) => start < end);
+  const points = spans.flatMap(({ start, end, intervalS, stepS, title }) => {
+    const y = stepS ? Math.log10(Math.max(stepS, MIN_DURATION_S)) : undefined;
+    return [start, end].map((x) => ({ x, y, low: -Infinity, high: Math.log10(intervalS), title }));
   });
-  const labelsX = points.length ? [curve[0].unix_time, curve.at(-1).last_unix_time].map(formatDateTime) : [];
-  drawChart("step-time-chart", points, { labelsX, formatY: formatSeconds, tickCount: 2 });
+  const [start, end] = [spans[0]?.start, spans.at(-1)?.end];
+  const labelsX = spans.length ? [start, (start + end) / 2, end].map(formatDateTime) : [];
+  drawChart("step-time-chart", points, { labelsX, formatY: (value) => formatSeconds(10 ** value), minSpacing: 1, tickCount: 6 });
   const readShare = points.length ? computeReadShare(curve) : 1;
   setContent("longest-interval", points.length
-    && `${readShare < 1 ? "at least " : ""}${formatSeconds(Math.max(...points.map((point) => point.y)))}`);
+    && `${readShare < 1 ? "at least " : ""}${formatSeconds(Math.max(...spans.map(({ intervalS }) => intervalS)))}`);
   setContent("curve-progress", readShare < 1
     && `Reading the log: ${Math.floor(100 * readShare)}%. Stalls and loss spikes may still be missing.`);
 }
@@ -144,11 +155,16 @@ function addBaselines(results) {
     { name: `${name} (seasonal naive)`, step, loss: metrics.seasonal_mae, metrics: { mae: metrics.seasonal_mae } })));
 }
 
-export function renderCharts(curve, isLogarithmic, validations = [], firstStep = 0) {
+export function renderCharts(curve, isLogarithmic, validations = [], firstStep = 0, gapS = 0) {
   const sorted = addBaselines(validations).toSorted((a, b) => a.step - b.step);
   const groups = [...Map.groupBy(sorted, ({ name }) => name).values()];
   const dataSets = groups.map((results) => results.filter(({ step }) => step >= firstStep));
   drawLoss(curve, isLogarithmic, dataSets);
   drawMetrics(dataSets, groups.map((results) => results.at(-1)));
-  drawIntervals(curve);
+  drawIntervals(curve, gapS);
+}
+
+// A touch screen shows no tooltip.
+for (const figure of document.querySelectorAll("figure")) {
+  figure.addEventListener("click", ({ target }) => setContent("readout", target.querySelector(":scope > title")?.textContent));
 }

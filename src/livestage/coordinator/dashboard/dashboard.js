@@ -3,7 +3,7 @@
 import { renderCharts } from "./charts.js";
 import { createElement, createMessage, getElement, setContent } from "./dom.js";
 import { renderEvents } from "./events.js";
-import { renderMigrations, renderStages } from "./fleet.js";
+import { getWorkerState, renderMigrations, renderStages } from "./fleet.js";
 import { formatCount, formatDateTime, formatDuration, formatInteger, formatNumber, formatSeconds } from "./format.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -19,7 +19,7 @@ let hasOlderEvents = false;
 
 async function fetchJson(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
-    throw new Error("This page's server does not answer. Check that `livestage dashboard` still runs.");
+    throw new Error("This page's server does not answer. Check that `livestage dashboard` still runs.", { cause: "server" });
   });
   const body = await response.json();
   if (response.ok) return body;
@@ -30,12 +30,12 @@ async function fetchJson(path) {
 }
 
 function renderHealth() {
-  const isIdle = status.conditions[0]?.kind === "feed_idle";
   const hasProblem = status.state === "running" && ["warning", "critical"].includes(status.severity);
+  const isIdle = status.is_idle && (!hasProblem || status.conditions[0].kind === "feed_idle");
   const halt = status.halt;
   const isLoading = halt?.stages.length > 0 && halt.loading_stages.length === halt.stages.length;
   const label = isIdle ? "idle" : isLoading ? "loading" : hasProblem ? status.severity : status.state;
-  const headline = isIdle ? status.conditions[0] : { message: status.summary, advice: status.advice };
+  const headline = { message: status.summary, advice: status.advice };
   const healthyMemberCount = status.store_members.filter((member) => member.state === "healthy").length;
   document.title = `${label} · ${status.job_name} · livestage`;
   setContent("job-name", status.job_name);
@@ -44,7 +44,7 @@ function renderHealth() {
     `coordinators ${status.live_coordinators.length}/${status.coordinators.length}`,
     status.store_members.length && `etcd ${healthyMemberCount}/${status.store_members.length}`,
   ].filter(Boolean).join(" · "));
-  getElement("health").dataset.severity = status.severity;
+  getElement("health").dataset.severity = isIdle && !hasProblem ? "notice" : status.severity;
   setContent("state", label);
   setContent("summary", headline.message);
   setContent("advice", ...createMessage(headline.advice));
@@ -58,18 +58,21 @@ function renderHealth() {
 
 function renderFigures() {
   const live = status.workers.filter((worker) => worker.is_live);
-  const countRole = (role) => formatCount(live.filter((worker) => worker.role === role).length, role);
+  const states = Map.groupBy(live, getWorkerState);
+  const versions = Map.groupBy([...status.coordinators, ...live].filter((node) => node.software_version), (node) => node.software_version);
   setContent("head", formatInteger(status.head));
   setContent("step-time", status.step_time_s === null ? "–" : formatSeconds(status.step_time_s));
   setContent("throttle", status.throttle_s ? `delayed ${formatSeconds(status.throttle_s)} for a drain` : "recent median");
   setContent("rate", `${formatNumber(status.rows_per_s)} rows/s, workers ${Math.round(100 * status.busy_share)}% busy`);
   const [holder, link] = [status.slowest_stage, status.slowest_link];
   const isLinkSlower = link && link.duration_s > (holder?.duration_s ?? 0) / status.stages.length;
-  setContent("bottleneck", [holder && `slowest: ${holder.workers[0]}`, isLinkSlower && `link ${link.workers.join(" to ")}`].filter(Boolean).join(", "));
+  setContent("bottleneck", [holder && `slowest: ${status.slow_holders[0]?.worker ?? holder.workers[0]}`, isLinkSlower && `link ${link.workers.join(" to ")}`].filter(Boolean).join(", "));
   setContent("backlog", formatCount(status.tail - status.head, "batch", "batches"));
-  setContent("backlog-limit", `of at most ${formatInteger(status.backlog_limit)}`);
+  setContent("backlog-limit", `of at most ${formatInteger(status.backlog_limit)}, in ${Math.floor(100 * status.backlog_byte_share)}% of the queue's bytes`);
   setContent("live-workers", `${live.length} of ${status.workers.length}`);
-  setContent("roles", ["holder", "spare"].map(countRole).join(", "));
+  setContent("roles", [...states].sort((a, b) => b[1].length - a[1].length).map(([state, { length }]) =>
+    formatCount(length, state, ["holder", "learner", "spare"].includes(state) ? undefined : state)).join(", "));
+  setContent("versions", [...versions].map(([version, { length }]) => `version ${version} on ${formatCount(length, "node")}`).join(", "));
   setContent("loss", status.loss === null ? "–" : status.loss.toPrecision(4));
   setContent("training-notes", [
     "Line: moving average. Shade: single steps.",
@@ -112,7 +115,7 @@ async function refreshStatus() {
   } catch (error) {
     lines = [`No status${status ? ` since ${formatDateTime(status.unix_time)}` : ""}`, ...error.message.split("\n")];
     document.title = "no status · livestage";
-    setContent("coordinators", "No leader answers");
+    setContent("coordinators", error.cause === "server" ? "No connection" : "No leader answers");
   }
   if (status) renderCommitAge();
   setContent("connection", ...lines.map((line) => createElement("p", {}, ...createMessage(line))));
@@ -155,7 +158,9 @@ async function refreshCurve() {
   const range = curveOptions.range.value;
   const firstStep = (status?.head ?? 0) - Number(range) + 1;
   const curve = await fetchJson(`v1/curve?first_step=${Math.max(1, firstStep)}`);
-  if (range === curveOptions.range.value) renderCharts(curve, curveOptions.logarithmic.checked, validations, firstStep);
+  const gapS = status?.last_commit_time && curve.at(-1)?.step + curve.at(-1)?.step_count > status.head
+    ? status.unix_time - status.last_commit_time : 0;
+  if (range === curveOptions.range.value) renderCharts(curve, curveOptions.logarithmic.checked, validations, firstStep, gapS);
   setContent("curve-start", range === "Infinity" && curve[0]?.step > 1
     && `The curve starts at step ${formatInteger(curve[0].step)}, because earlier steps were trimmed from the log.`);
 }

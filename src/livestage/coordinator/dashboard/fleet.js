@@ -1,7 +1,7 @@
 // The stages with their members, the servers without a stage, and the migrations.
 
 import { createElement, setContent } from "./dom.js";
-import { formatBytes, formatDateTime, formatDuration } from "./format.js";
+import { formatBytes, formatDateTime, formatDuration, formatSeconds } from "./format.js";
 
 const QUORUM_SIZE = 2;
 const MAX_ENDED_MIGRATIONS = 60;
@@ -12,7 +12,7 @@ function getProgress({ received_bytes, remaining_bytes }) {
   return `${Math.floor((100 * received_bytes) / (received_bytes + remaining_bytes || 1))}%`;
 }
 
-function getWorkerState(worker) {
+export function getWorkerState(worker) {
   if (worker.is_quarantined && worker.is_live) return "quarantined";
   if (worker.role === "released") return "released";
   if (!worker.is_live) return "offline";
@@ -26,14 +26,17 @@ function describeDeadline(remainingSeconds) {
 
 function createWorker(worker, status, migration) {
   const state = getWorkerState(worker);
+  const slow = status.slow_holders.find((holder) => holder.worker === worker.name);
   const title = [
     `${worker.name} (${state}) at ${worker.address}`,
     worker.zone && `zone ${worker.zone}`,
+    worker.software_version && `version ${worker.software_version}`,
     worker.is_permanent && "never reclaimed",
     worker.problem,
   ].filter(Boolean).join("\n");
   const style = `--progress: ${migration ? getProgress(migration) : "0%"}`;
-  return createElement("span", { class: `worker ${state}`, "data-key": worker.name, title, style }, worker.name,
+  return createElement("span", { class: `worker ${state}${slow || (worker.problem && worker.is_live) ? " faulty" : ""}`, "data-key": worker.name, title, style }, worker.name,
+    slow && createElement("small", {}, `${formatSeconds(slow.delay_s)} late`),
     worker.drain_deadline && createElement("small", {}, describeDeadline(worker.drain_deadline - status.unix_time)),
     worker.replacement_delay_s && createElement("small", {}, `awaited for ${formatDuration(Math.ceil(worker.replacement_delay_s))} more`));
 }

@@ -17,10 +17,12 @@ from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.neighbor_links import list_adjacent_stages
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.schema import StoredState
-from livestage.protocol.messages import Vote
+from livestage.protocol.messages import Role, Vote
 from livestage.protocol.quorum import QUORUM_SIZE
-from livestage.protocol.status import Halt
+from livestage.protocol.status import Halt, SlowHolder
 from livestage.protocol.timeouts import TIMEOUTS
+
+_LATE_PROBLEM = "delays every commit"
 
 
 class Effectiveness:
@@ -125,12 +127,26 @@ class Effectiveness:
     def _report_problem(self, name: str, stage: int) -> None:
         """It is an incident only if commits may depend on the holder."""
         self._context.environment.log_event("holder_ineffective", worker=name, problem=self.problems[name])
-        others = (
-            w for w in self._fleet.stages[stage].get_live_holders() if w.member.name not in self.problems
+        if self._needs_ineffective_holder(stage):
+            others = (w for w in self._fleet.workers.values() if w.is_live and not w.member.drain)
+            plan = f"no server is free to replace it in stage {stage}"
+            if self._fleet.stages[stage].learners or any(w.member.role is Role.SPARE for w in others):
+                plan = f"another server takes over stage {stage}"
+            self._context.report_incident("stage_stuck", f"{name} {self.problems[name]}; {plan}")
+
+    def _needs_ineffective_holder(self, stage: int) -> bool:
+        holders = self._fleet.stages[stage].get_live_holders()
+        return count_hosts(w for w in holders if w.member.name not in self.problems) < QUORUM_SIZE
+
+    def list_slow_holders(self) -> tuple[SlowHolder, ...]:
+        """Return the late holders that commits depend on, and whose last vote was still late."""
+        return tuple(
+            SlowHolder(stage=stage, worker=name, delay_s=delay_s)
+            for name, delay_s in self._late_holders.list_current_delays()
+            if (stage := self._fleet.workers[name].member.stage) is not None
+            and self.problems.get(name) == _LATE_PROBLEM
+            and self._needs_ineffective_holder(stage)
         )
-        if count_hosts(others) < QUORUM_SIZE:
-            message = f"{name} {self.problems[name]}; stage {stage} gets a learner if a server is free"
-            self._context.report_incident("stage_stuck", message)
 
     def _find_problem(self, name: str, stage: int, is_overdue: bool) -> str | None:
         now, timeout_s = self._context.get_time(), self._health.get_stuck_timeout()
@@ -141,7 +157,7 @@ class Effectiveness:
             return f"casts no vote for step {step}"
         if self._is_tie_lasting and self.tied_holders.get(stage) == name:
             return f"and another holder compute different results for step {self._state.head + 1}"
-        return "delays every commit" if name in self._late_holders.evidence_times else None
+        return _LATE_PROBLEM if name in self._late_holders.evidence_times else None
 
     def _record_links(self, worker: WorkerState, stage: int) -> None:
         """An adjacent stage's only holder is the likelier cause of a missing link."""

@@ -68,6 +68,9 @@ class WorkerState:
     live_time: float = -math.inf
     """When the worker last registered, or stopped being silent."""
     replaced_incarnations: tuple[int, ...] = ()
+    recurring_problem: str = ""
+    recurrence_time: float = -math.inf
+    """When a heartbeat last showed `recurring_problem`."""
     busy_samples_s: tuple[float, ...] = (0.0,) * BUSY_SAMPLE_COUNT
     usual_busy_s: float = 0.0
     """The median `step_busy_s` of the last steps in this slot, or 0 until most of them are reported."""
@@ -279,6 +282,8 @@ class Fleet:
         if heartbeat.epoch == worker.member.epoch:
             self._record_report(worker, heartbeat)
         if heartbeat.counters.corruption_count > (previous.counters.corruption_count if previous else 0):
+            if previous is not None and heartbeat.last_corruption == previous.last_corruption:
+                worker.recurring_problem, worker.recurrence_time = str(heartbeat.last_corruption), now
             self._context.report_incident("corruption", f"{sender}: {heartbeat.last_corruption}")
         if heartbeat.disk_error is not None and (previous is None or previous.disk_error is None):
             self._context.report_incident("disk_error", f"{sender}: {heartbeat.disk_error}")
@@ -457,7 +462,11 @@ class Fleet:
 
     def _add_registration(self, sender: str, heartbeat: Heartbeat, worker: WorkerState | None) -> None:
         if worker is not None and worker.is_live and heartbeat.incarnation in worker.replaced_incarnations:
-            return  # A delayed message of an earlier process.
+            if (now := self._context.get_time()) - worker.live_time > TIMEOUTS.demotion_s:
+                addresses = f"{heartbeat.address[:MAX_ADDRESS_LENGTH]} and {worker.member.address}"
+                worker.recurring_problem = f"two processes have the same name, at {addresses}; stop one"
+                worker.recurrence_time = now
+            return  # A delayed message of an earlier process, unless that still runs.
         if (
             len(heartbeat.address.encode()) > MAX_ADDRESS_LENGTH
             or len(heartbeat.zone.encode()) > MAX_ZONE_LENGTH

@@ -31,6 +31,15 @@ class LateHolders:
             if now - time < TIMEOUTS.restart_s
         }
 
+    def list_current_delays(self) -> list[tuple[str, float]]:
+        """Return each late holder whose newest vote was late too, with the time after its stage's first."""
+        delays_s = {
+            name: times[name] - min(times.values())
+            for _, times in sorted(self._vote_times.items())
+            for name in times.keys() & self.evidence_times.keys()
+        }
+        return sorted(item for item in delays_s.items() if item[1] > self._limit_s)
+
     def handle_vote(self, name: str, stage: int, step: int, now: float) -> None:
         times = self._vote_times.setdefault((step, stage), {})
         if times.setdefault(name, now) - min(times.values()) > self._limit_s and name in self.evidence_times:

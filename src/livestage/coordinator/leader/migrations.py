@@ -139,8 +139,14 @@ class Migrations:
         return worker.is_live and member.has_unconfirmed_exit and has_state and idle_s < timeout_s
 
     def estimate_times_to_head(self, step_period_s: float) -> dict[str, float]:
-        started = {name: item.progress for name, item in self.running.items() if item.progress.received_bytes}
-        times_s = {name: item.estimate.compute_time_to_head(step_period_s) for name, item in started.items()}
+        """A rate from less than a chunk is mostly the start of the copy, unless that has lasted."""
+        min_time = self._context.get_time() - PROGRESS_TIMEOUT_S
+        times_s = {
+            name: progress.estimate.compute_time_to_head(step_period_s)
+            for name, item in self.running.items()
+            if (progress := item.progress).received_bytes
+            and (progress.chunk_bytes or not progress.estimate.copy_s or item.start_time < min_time)
+        }
         return {name: time_s for name, time_s in times_s.items() if time_s < math.inf}
 
     def get_statuses(self) -> tuple[MigrationStatus, ...]:

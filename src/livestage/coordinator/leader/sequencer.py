@@ -276,6 +276,9 @@ class Sequencer:
         retraining = self._state.settings.retraining
         return bool(retraining and retraining.producer == producer and self._state.list_retrained_ranges())
 
+    def compute_byte_share(self) -> float:
+        return self._count_pending_bytes() / MAX_PENDING_BYTES
+
     def _find_backpressure(self, byte_count: int) -> BackpressureError | None:
         if self._is_step_reserved:
             return BackpressureError(_RESERVED_MESSAGE)

@@ -26,6 +26,7 @@ from livestage.protocol.status import (
     StageStatus,
     WorkerStatus,
 )
+from livestage.protocol.timeouts import TIMEOUTS
 
 
 def collect_facts(
@@ -64,11 +65,13 @@ def collect_facts(
         loss=loss if loss is not None and math.isfinite(loss) else None,
         step_time_s=leader.clock.step_time_s,
         step_wait_s=step_wait_s,
-        last_commit_time=None if head_record is None else head_record.committed_unix_s,
+        last_commit_time=_find_last_commit_time(leader, common.unix_time),
         longest_commit_interval_s=find_longest_recurring_interval(commit_times),
         feed_period_s=find_feed_period(commit_times),
-        ready_time=_find_ready_time(leader),
+        ready_time=_find_ready_time(leader, common.unix_time),
         backlog_limit=context.config.max_pending_batches,
+        backlog_byte_share=leader.sequencer.compute_byte_share(),
+        slow_holders=leader.effectiveness.list_slow_holders(),
         slow_stages=leader.list_slow_stages(),
         is_waiting_for_logs=state.head - state.archived_step >= MAX_UNARCHIVED_STEPS,
         throttle_s=leader.throttle.get_step_delay(),
@@ -110,14 +113,23 @@ def collect_facts(
     )
 
 
-def _find_ready_time(leader: Leader) -> float | None:
+def _find_last_commit_time(leader: Leader, unix_time: float) -> float | None:
+    """The monotonic clock gives the age of this term's commit, and a lower bound for an earlier term's."""
+    if (record := leader.state.commits.get(leader.state.head)) is None:
+        return None
+    measured_time = unix_time - (leader.context.get_time() - leader.clock.last_commit_time)
+    return measured_time if record.term == leader.state.term else min(measured_time, record.committed_unix_s)
+
+
+def _find_ready_time(leader: Leader, unix_time: float) -> float | None:
     """The stored times of the assignments outlive a change of the leader."""
     if leader.state.head or leader.fleet.get_short_stages():
         return None
-    return max(
+    stored_time = max(
         sorted(worker.member.migration_time for worker in stage.holders)[QUORUM_SIZE - 1]
         for stage in leader.fleet.stages
     )
+    return min(stored_time, unix_time - (leader.context.get_time() - leader.membership.change_time))
 
 
 def _create_stage_status(leader: Leader, index: int) -> StageStatus:
@@ -175,6 +187,8 @@ def _create_worker_status(
     if leader.reachability.is_undialable(member.name):
         cause = f"its peers cannot dial {member.address}: check its address, firewall and port forwarding"
         problem = cause if problem is None else f"{problem}, and {cause}"
+    if leader.context.get_time() - worker.recurrence_time < TIMEOUTS.trend_s:
+        problem = worker.recurring_problem
     if heartbeat is not None:
         problem = STALLED_DISK_PROBLEM if heartbeat.is_disk_stalled else problem
         problem = heartbeat.refusal or heartbeat.disk_error or problem
@@ -192,6 +206,7 @@ def _create_worker_status(
         is_permanent=member.is_permanent,
         durable_version=worker.version,
         problem=problem,
+        software_version="" if heartbeat is None else heartbeat.software_version,
         counters=WorkerCounters() if heartbeat is None else heartbeat.counters,
         drain_deadline=None if member.role is Role.RELEASED else member.drain_deadline,
         replacement_delay_s=None if worker.is_live else replacement_delay_s,

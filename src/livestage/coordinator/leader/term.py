@@ -94,7 +94,7 @@ class Leader:
         self.assignments = Assignments(context, state, self.fleet, self.clock, self.committer, self.health)
         self._reruns = Reruns(context, state, self.fleet)
         self.reachability = Reachability(context, self.fleet)
-        self._effectiveness = Effectiveness(
+        self.effectiveness = Effectiveness(
             context, state, self.fleet, self.clock, self.committer, self.migrations, self.health
         )
         self.membership = Membership(
@@ -104,7 +104,7 @@ class Leader:
             self.clock,
             self.committer,
             self.migrations,
-            self._effectiveness,
+            self.effectiveness,
             self.reachability,
             self.assignments,
             self.revisions,
@@ -119,7 +119,7 @@ class Leader:
             self.throttle,
             self.assignments,
             self._reruns,
-            self._effectiveness,
+            self.effectiveness,
             self.reachability,
             self.revisions,
         )
@@ -177,7 +177,7 @@ class Leader:
             return
         self._apply_vote_checks(self.committer.handle_vote(sender, worker.member.stage, vote))
         self.assignments.handle_vote(sender, vote)
-        self._effectiveness.handle_vote(sender, worker.member.stage, vote)
+        self.effectiveness.handle_vote(sender, worker.member.stage, vote)
         if vote.step > self.state.head:
             if self.committer.has_enough_votes():
                 self.writer.request_write()
@@ -210,13 +210,11 @@ class Leader:
     def _review_fleet(self, elapsed_s: float) -> None:
         """Do the periodic work that reads every worker."""
         self._apply_vote_checks(
-            self.committer.handle_tick(
-                self.clock.step_latency_s or 0.0, self._effectiveness.is_copy_awaited()
-            )
+            self.committer.handle_tick(self.clock.step_latency_s or 0.0, self.effectiveness.is_copy_awaited())
         )
         self.throttle.handle_tick(self.state.head)
         halt = self.health.handle_tick(self.get_batch(self.state.head + 1) is not None)
-        self._effectiveness.handle_tick(halt, elapsed_s)
+        self.effectiveness.handle_tick(halt, elapsed_s)
         self._reruns.handle_tick()
         self.compute_upgrade.handle_tick()
         self.revisions.handle_tick()
@@ -249,7 +247,7 @@ class Leader:
         for name, step, is_faulty in vote_checks:
             if is_faulty:
                 self.membership.request_quarantine(name, step)
-                self._effectiveness.handle_faulty_vote(name)
+                self.effectiveness.handle_faulty_vote(name)
             else:
                 self.fleet.record_matching_vote(name, step, is_late=step <= recent_head)
 
@@ -361,7 +359,7 @@ class Leader:
         elif self.committer.phase is VotePhase.RERUN_DUE:
             draft.counters[schema.GENERATION_KEY] = state.generation + 1
             draft.on_applied.append(self.committer.handle_rerun)
-        elif self._effectiveness.is_rerun_due():
+        elif self.effectiveness.is_rerun_due():
             draft.counters[schema.GENERATION_KEY] = state.generation + 1
         return bool(draft.counters)
 
@@ -412,7 +410,7 @@ class Leader:
         self._replica.add_records([record])
         self._apply_vote_checks(self.committer.handle_commit(record))
         self.assignments.handle_commit(record)
-        self._effectiveness.handle_commit()
+        self.effectiveness.handle_commit()
         self._schedule_listing()
         if any(worker.member.drain for stage in self.fleet.stages for worker in stage.holders):
             self._request_pass()

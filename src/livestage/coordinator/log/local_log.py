@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple
 
+from livestage import __version__
 from livestage.coordinator.consensus.peers import Peers
 from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.context import Context
@@ -106,6 +107,7 @@ class LocalLog:
         return CoordinatorStatus(
             name=self._context.name,
             is_live=True,
+            software_version=__version__,
             last_log_step=0 if is_forked else self.access.last_step,
             is_refilling=self._context.get_time() - self._target.time > MAX_NORMAL_LAG_S,
             damaged_step_count=len(self.access.damaged_steps),

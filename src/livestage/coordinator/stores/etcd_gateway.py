@@ -92,6 +92,8 @@ class EtcdGateway:
                 self._session.request(method, url, data=data, allow_redirects=False) as response,
             ):
                 body = await response.read()
+            if response.status == 404 and method == "POST":
+                raise StoreUnavailableError(f"{url}: status 404: etcd needs `enable-grpc-gateway: true`")
             if response.status != 200:
                 raise StoreUnavailableError(f"{url}: status {response.status}: {body[:200]!r}")
             return body
