@@ -188,7 +188,6 @@ def test_moment_of_a_new_setting_starts_at_zero(tmp_path, monkeypatch, optimizer
     plain.assert_same_weights(pipeline, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the native Adam has no max_exp_avg_sq")
 def test_update_turns_off_amsgrad(tmp_path, monkeypatch):
     monkeypatch.setitem(OPTIMIZERS, "old", lambda items, *_: torch.optim.AdamW(items, eps=1e-2, amsgrad=True))
     monkeypatch.setitem(OPTIMIZERS, "new", lambda items, *_: torch.optim.AdamW(items, eps=1e-2))

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import http.client
 import http.server
+import math
 import shutil
 import subprocess
 import threading
@@ -16,6 +17,7 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.support.ui import WebDriverWait
 
+from livestage import __version__
 from livestage.client.dashboard_proxy import derive_token
 from livestage.coordinator import dashboard
 from livestage.coordinator.api.curve import Curve
@@ -101,6 +103,9 @@ def test_page_follows_a_migration_a_halt_and_the_loss_of_the_leader(tmp_path):
             name for stage in status.stages for name in stage.holders
         ]
         assert get_texts(browser, "#loss-chart .axis-x span") == ["step 1", "step 5"]
+        assert get_texts(browser, "#versions") == [f"version {__version__} on 6 nodes"]
+        browser.find_element("css selector", "#step-time-chart svg").click()
+        wait_for_text(browser, "#readout", "for a step")
 
         assert get_texts(browser, "#metrics, #validation-results") == []
         for step, loss in [(0, 80.0), (2, None), (5, 40.0)]:
@@ -221,7 +226,7 @@ def test_charts_show_one_stall_and_one_loss_spike_at_full_height():
     curve = Curve(SyntheticLog(outlier_step=3_225).read_commits)
     script = """
         (await import("./charts.js")).renderCharts(arguments[0], false);
-        const shapes = [...document.querySelectorAll("#loss-chart .band, #step-time-chart .line")];
+        const shapes = [...document.querySelectorAll("#loss-chart .band, #step-time-chart .band")];
         return shapes.map((shape) => shape.getBBox().y);
     """
     with serve_static_files() as url, start_browser() as browser:
@@ -238,7 +243,7 @@ def test_charts_show_one_stall_and_one_loss_spike_at_full_height():
         top_offsets = refresh_charts()
         assert get_texts(browser, "#longest-interval, #curve-progress") == ["75 s"]
         assert get_texts(browser, ".axis-y span:last-child") == ["40", "100 s"]
-        assert top_offsets == pytest.approx([0, 0.25])
+        assert top_offsets == pytest.approx([0, math.log10(100 / 75) / 2], abs=1e-4)
 
 
 def test_proxy_needs_its_token_and_a_loopback_host_and_only_reads(tmp_path):
@@ -256,6 +261,7 @@ def test_proxy_needs_its_token_and_a_loopback_host_and_only_reads(tmp_path):
 
         assert parts.hostname == "127.0.0.1"
         assert get_http_status("GET", f"{parts.path}v1/status") == 200
+        assert get_http_status("GET", parts.path.removesuffix("/")) == 302
         assert get_http_status("GET", "/v1/status") == 403
         assert get_http_status("GET", f"{parts.path}v1/status", "example.com") == 403
         assert get_http_status("GET", f"{parts.path}v1/log/base") == 404

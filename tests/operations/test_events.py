@@ -5,13 +5,14 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from livestage.coordinator.events import Observation, derive_events
+from livestage.coordinator.events import REPEAT_INTERVAL_S, Observation, RepeatFilter, derive_events
 from livestage.coordinator.health import assess_cluster
 from livestage.coordinator.stores import open_store, paged_history
 from livestage.coordinator.stores.event_history import EventHistory
 from livestage.protocol.health import Severity
 from livestage.protocol.history import Event
 from livestage.protocol.nodes import StoreConfig
+from livestage.protocol.status import JobState
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
 from tests.operations.facts import LOST_STAGE, OFFLINE, UNIX_TIME, create_facts
@@ -71,6 +72,21 @@ def test_each_further_lost_stage_is_recorded_and_a_loading_one_is_not_called_los
         f"{lost} stages 0, 1.",
         f"Ended after 5.0 s: {lost} stages 0, 1.",
     ]
+
+
+def test_halt_is_the_newest_event_and_the_end_before_it_is_not_ok():
+    events = list_events([replace(LOST_STAGE, state=JobState.UNRESPONSIVE, halt=None), LOST_STAGE])
+    assert [(event.kind, event.severity) for event in events[-2:]] == [
+        ("stage_unresponsive_ended", Severity.NOTICE),
+        ("halted", Severity.CRITICAL),
+    ]
+
+
+def test_repeated_warning_is_recorded_once_in_each_interval():
+    warnings = [Event(0.0, "corruption", Severity.WARNING, name) for name in ("w0", "w1")]
+    command, repeat_filter = Event(0.0, "control", Severity.NOTICE, "paused"), RepeatFilter()
+    for now, expected in ((0.0, warnings), (1.0, []), (REPEAT_INTERVAL_S, warnings)):
+        assert list(repeat_filter.select_events([*warnings, *warnings, command], now)) == [*expected, command]
 
 
 def test_feed_outage_is_recorded_with_its_end():

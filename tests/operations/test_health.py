@@ -8,17 +8,21 @@ import subprocess
 
 import pytest
 
+from livestage.cli.status import format_details
 from livestage.coordinator.api.metrics import format_metrics
 from livestage.coordinator.health import assess_cluster, find_feed_period, find_longest_recurring_interval
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import ConditionKind, Severity
 from livestage.protocol.nodes import CoordinatorConfig, StoreConfig, TlsConfig
+from livestage.protocol.status import Bottleneck, SlowHolder
+from livestage.protocol.validation import ValidationResult
 from tests.commands import ROOT
 from tests.operations.facts import (
     CASES,
     DIVERGED,
     DOWN,
+    FILLING,
     LAGGING,
     LOST_STAGE,
     OFFLINE,
@@ -143,8 +147,8 @@ def test_unknown_node_is_an_error_and_not_safe(node):
         assess_stop(create_facts(), ["w0", node])
 
 
-def create_alert_test(facts, expected_severity):
-    """Return a promtool test that scrapes the metrics of `facts` for 25 minutes."""
+def list_series(facts, validations=()):
+    """Return promtool's input for 25 scrapes of the metrics of `facts`."""
     status = assess_cluster(facts)
     config = CoordinatorConfig(
         tls=TlsConfig(authority="", certificate="", key=""),
@@ -155,10 +159,16 @@ def create_alert_test(facts, expected_severity):
         store=StoreConfig(kind="etcd"),
     )
     series = []
-    for line in format_metrics(status, status.conditions, config, create_job()).decode().splitlines():
+    for line in (
+        format_metrics(status, status.conditions, config, create_job(), validations).decode().splitlines()
+    ):
         if not line.startswith("#"):
             name, value = line.rsplit(" ", 1)
             series.append({"series": name, "values": f"{value}+0x25"})
+    return series
+
+
+def create_alert_test(facts, expected_severity):
     selector = f', severity="{expected_severity}"' if expected_severity else ""
     query = {
         "expr": f'max(ALERTS{{alertstate="firing"{selector}}})',
@@ -166,9 +176,9 @@ def create_alert_test(facts, expected_severity):
         "exp_samples": [{"labels": "{}", "value": 1}] if expected_severity else [],
     }
     return {
-        "name": repr(status.conditions),
+        "name": repr(assess_cluster(facts).conditions),
         "interval": "1m",
-        "input_series": series,
+        "input_series": list_series(facts),
         "promql_expr_test": [query],
     }
 
@@ -272,3 +282,51 @@ def test_advice_to_start_an_etcd_member_excepts_one_that_missed_a_restore(other_
     members = {"c0": other_state, "c1": DOWN, "c2": other_state}
     advice = assess_cluster(create_facts(members=members)).advice
     assert "old images" in advice and "replace" in advice
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
+def test_each_query_of_the_grafana_dashboard_has_a_result_from_the_served_metrics(tmp_path):
+    bottleneck = Bottleneck(stage=0, workers=("w0",), duration_s=1.0)
+    facts = create_facts(
+        coordinators={"c2": {"storage": FILLING}},
+        slowest_stage=bottleneck,
+        slowest_link=bottleneck,
+        backup_time=UNIX_TIME,
+    )
+    result = ValidationResult(name="june", step=1, loss=1.0, metrics={}, row_count=1, unix_time=0)
+    series = list_series(facts, [result])
+    text = (ROOT / "deploy" / "grafana.json").read_text()
+    assert set(re.findall(r"livestage_\w+", text)) <= {item["series"].partition("{")[0] for item in series}
+    # The series have no scrape job, and an empty label matches a missing one.
+    panels = json.loads(text.replace("$job", ""))["panels"]
+    queries = [
+        {
+            "expr": f"group({target['expr']})",
+            "eval_time": "10m",
+            "exp_samples": [{"labels": "{}", "value": 1}],
+        }
+        for panel in panels
+        for target in panel["targets"]
+    ]
+    assert len(queries) >= len(panels) > 0
+    run_promtool(tmp_path, [{"interval": "1m", "input_series": series, "promql_expr_test": queries}])
+
+
+def test_gap_within_the_period_of_the_feed_is_idle_and_no_condition():
+    status = assess_cluster(create_facts(last_commit_time=UNIX_TIME - 40, feed_period_s=75.0))
+    assert (status.is_idle, status.conditions) == (True, ())
+    assert status.summary.startswith("Idle at step 100: no batch has arrived for 40 s.")
+    assert not assess_cluster(create_facts(last_commit_time=UNIX_TIME - 20)).is_idle
+
+
+@pytest.mark.parametrize("is_spare_live", [False, True])
+def test_advice_for_a_slow_holder_says_whether_a_server_is_free(is_spare_live):
+    slow_holder = SlowHolder(stage=0, worker="w1", delay_s=1.0)
+    status = assess_cluster(create_facts({"w6": {"is_live": is_spare_live}}, slow_holders=(slow_holder,)))
+    assert ("No server is free" in status.advice) != is_spare_live
+
+
+def test_status_names_the_nodes_with_another_software_version():
+    versions = {f"w{index}": {"software_version": "0.6.0" if index == 4 else "0.5.0"} for index in range(7)}
+    status = assess_cluster(create_facts(versions, {"c1": {"software_version": "0.6.0"}}))
+    assert "Software      0.5.0 on 6 nodes; 0.6.0 on c1, w4" in format_details(status)

@@ -368,6 +368,32 @@ def test_dead_feed_is_reported_after_two_outages():
         assert ConditionKind.FEED_IDLE in list_condition_kinds(simulation)
 
 
+@pytest.mark.parametrize("offset_s", [-3600, 3600])
+def test_idle_time_is_independent_of_a_step_of_the_leaders_clock(offset_s):
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        stop_feed(simulation)
+        simulation.scheduler.run_for(5)
+        simulation.cluster.get_leader().unix_offset_s += offset_s
+        simulation.scheduler.run_for(5)
+        assert ConditionKind.FEED_IDLE not in list_condition_kinds(simulation)
+        simulation.scheduler.run_for(FEED_IDLE_NOTICE_S)
+        assert ConditionKind.FEED_IDLE in list_condition_kinds(simulation)
+
+
+def test_slow_holder_is_named_while_it_delays_the_commits():
+    with create_simulation(settings=Settings(server_count=4, holders_per_stage=2)) as simulation:
+        simulation.warm_up()
+        node = simulation.cluster.get_holders(1)[1]
+        node.compute_slowdown = 25
+        simulation.scheduler.run_for(25)
+        status = simulation.cluster.get_leader().process.machine.get_status()
+        assert [holder.worker for holder in status.slow_holders] == [node.name]
+        node.compute_slowdown = 1
+        simulation.scheduler.run_for(5)
+        assert ConditionKind.SLOW_HOLDER not in list_condition_kinds(simulation)
+
+
 def test_feed_without_any_batch_is_reported():
     with create_simulation() as simulation:
         simulation.cluster.start_stopped_nodes()

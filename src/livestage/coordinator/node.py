@@ -466,6 +466,8 @@ class Node:
                 self.term_confirmer.handle_confirmation(sender, message)
             case messages.ReportRevocations():
                 self.revocations.handle_report(sender, message.revocations)
+            case messages.DisplacedHeartbeat() if self.leader is not None:
+                self.leader.fleet.handle_duplicate(sender, message.address)
             case messages.Vote() if self.leader is not None:
                 self.leader.handle_vote(sender, message)
             case messages.CommitRequest() if self.has_caught_up and not self.has_other_history:

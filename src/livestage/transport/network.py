@@ -19,7 +19,14 @@ from functools import partial
 from typing import Any
 
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.messages import PROTOCOL_VERSION, BulkMessage, Heartbeat, Message, Vote
+from livestage.protocol.messages import (
+    PROTOCOL_VERSION,
+    BulkMessage,
+    DisplacedHeartbeat,
+    Heartbeat,
+    Message,
+    Vote,
+)
 from livestage.protocol.nodes import TlsConfig
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transport import sockets, stripes
@@ -264,6 +271,8 @@ class Network:
         if state.is_displaced and self._has_dialed_process(state.link.peer):
             problem = f"ignored its messages, since another process is at {self._addresses[state.link.peer]}"
             self._log_problem("connection_refused", state.label, problem)
+            if type(message) is Heartbeat and Heartbeat in state.permitted_types:
+                self._deliver(state.link.peer, DisplacedHeartbeat(message.address))
         elif type(message) in state.permitted_types:
             self._deliver(state.link.peer, message)
         else:

@@ -291,6 +291,14 @@ class Fleet:
             self._update_liveness(worker, now)
         return worker
 
+    def handle_duplicate(self, name: str, address: str) -> None:
+        """Another process has sent a heartbeat. Soon after a registration, that can be a delayed one."""
+        worker, now = self.workers.get(name), self._context.get_time()
+        if worker is not None and now - worker.live_time > TIMEOUTS.demotion_s:
+            addresses = f"{worker.member.address} and {address[:MAX_ADDRESS_LENGTH]}"
+            worker.recurring_problem = f"two processes have the same name, at {addresses}; stop one"
+            worker.recurrence_time = now
+
     def record_matching_vote(self, name: str, step: int, is_late: bool) -> None:
         worker = self.workers[name]
         if step > worker.voted_version:
@@ -462,10 +470,7 @@ class Fleet:
 
     def _add_registration(self, sender: str, heartbeat: Heartbeat, worker: WorkerState | None) -> None:
         if worker is not None and worker.is_live and heartbeat.incarnation in worker.replaced_incarnations:
-            if (now := self._context.get_time()) - worker.live_time > TIMEOUTS.demotion_s:
-                addresses = f"{heartbeat.address[:MAX_ADDRESS_LENGTH]} and {worker.member.address}"
-                worker.recurring_problem = f"two processes have the same name, at {addresses}; stop one"
-                worker.recurrence_time = now
+            self.handle_duplicate(sender, heartbeat.address)
             return  # A delayed message of an earlier process, unless that still runs.
         if (
             len(heartbeat.address.encode()) > MAX_ADDRESS_LENGTH
