@@ -162,9 +162,9 @@ groups:
         expr: |
           max by (job) (job:livestage_condition:max{kind="slow_holder"})
         for: 10m
-        labels: {severity: warning}
+        labels: {severity: notice}
         annotations:
-          summary: "A holder delays every commit. Run livestage status."
+          summary: "One holder delays most commits. Run livestage status."
       - alert: LivestageBacklogHigh
         expr: |
           max by (job) (job:livestage_condition:max{kind="backlog_high"})

@@ -97,6 +97,17 @@ def test_export_reports_only_its_whole_size_as_the_total(tmp_path, monkeypatch):
     assert {total_bytes for _, total_bytes in reports} == {reports[-1][0]}
 
 
+def test_export_has_the_mode_of_the_umask_or_of_the_file_that_it_replaces(tmp_path):
+    (tmp_path / "reference").touch()
+    with LocalCluster(tmp_path / "c", JOB, 4) as cluster:
+        cluster.wait_for_holders()
+        cluster.client.export_snapshot(path := tmp_path / "weights")
+        assert path.stat().st_mode == (tmp_path / "reference").stat().st_mode
+        path.chmod(0o640)
+        cluster.client.export_snapshot(path)
+        assert path.stat().st_mode & 0o777 == 0o640
+
+
 def test_retention_then_recovery_then_a_successor_job(tmp_path, monkeypatch):
     monkeypatch.setattr(export, "choose_process_count", lambda stages: 2)
     exports = tmp_path / "exports"

@@ -254,6 +254,10 @@ def test_clone_of_a_running_holder_is_not_a_second_copy(tmp_path):
             cluster.start_node(host)
             run.wait_until(lambda: run.read_events(host, "role_changed"), "the clone to get the stage")
             run.wait_for_commits()
+            run.wait_until(
+                lambda: any("the same name" in (w.problem or "") for w in run.client.get_status().workers),
+                "the status to report the clone",
+            )
             with run.hold_at_gate([other_holder], "forward"):
                 assert run.read_events(original, "role_changed")[-1]["stage"] == 1
                 assert run.read_events(host, "role_changed")[-1]["stage"] == 1

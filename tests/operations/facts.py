@@ -226,10 +226,10 @@ CASES = [
     (create_facts(tail=1000), "backlog_high", "warning", "900 batches"),
     (create_facts(tail=550, backlog_byte_share=0.99), "backlog_high", "warning", "99% of the queue's bytes"),
     (
-        create_facts(slow_holders=(SlowHolder(stage=0, worker="w1", delay_s=1.5),)),
+        create_facts(slow_holder=SlowHolder(stage=0, worker="w1", delay_s=1.5)),
         "slow_holder",
-        "warning",
-        "w1 delays every commit: it votes 1.50 s after",
+        "notice",
+        "w1 slows the job: commits wait 1.50 s",
     ),
     (
         create_facts(members=dict.fromkeys(HOSTS, DOWN | {"problem": "404"})),

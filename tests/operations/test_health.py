@@ -322,7 +322,7 @@ def test_gap_within_the_period_of_the_feed_is_idle_and_no_condition():
 @pytest.mark.parametrize("is_spare_live", [False, True])
 def test_advice_for_a_slow_holder_says_whether_a_server_is_free(is_spare_live):
     slow_holder = SlowHolder(stage=0, worker="w1", delay_s=1.0)
-    status = assess_cluster(create_facts({"w6": {"is_live": is_spare_live}}, slow_holders=(slow_holder,)))
+    status = assess_cluster(create_facts({"w6": {"is_live": is_spare_live}}, slow_holder=slow_holder))
     assert ("No server is free" in status.advice) != is_spare_live
 
 

@@ -388,9 +388,9 @@ def test_slow_holder_is_named_while_it_delays_the_commits():
         node.compute_slowdown = 25
         simulation.scheduler.run_for(25)
         status = simulation.cluster.get_leader().process.machine.get_status()
-        assert [holder.worker for holder in status.slow_holders] == [node.name]
+        assert status.slow_holder.worker == node.name
         node.compute_slowdown = 1
-        simulation.scheduler.run_for(5)
+        simulation.scheduler.run_for(25)
         assert ConditionKind.SLOW_HOLDER not in list_condition_kinds(simulation)
 
 

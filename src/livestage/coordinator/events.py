@@ -22,10 +22,10 @@ REPEAT_INTERVAL_S = 600.0
 _UNRECORDED_CONDITIONS = (
     ConditionKind.NON_FINITE_STEP,
     ConditionKind.WORKER_QUARANTINED,
-    ConditionKind.SLOW_HOLDER,
     ConditionKind.STARTING,
 )
 """The log, an incident or the election says the same."""
+_RECORDED_NOTICES = (ConditionKind.FEED_IDLE, ConditionKind.SLOW_HOLDER)
 _UNRECORDED_INCIDENTS = ("halted", "halt_ended")
 _NOTICE_INCIDENTS = ("control", "log_repaired")
 
@@ -135,7 +135,7 @@ def _select_recorded_conditions(status: ClusterStatus) -> dict[str, Condition]:
     """Return the first condition of each kind that the history records."""
     conditions: dict[str, Condition] = {}
     for condition in status.conditions:
-        is_fault = not condition.severity.is_healthy or condition.kind is ConditionKind.FEED_IDLE
+        is_fault = not condition.severity.is_healthy or condition.kind in _RECORDED_NOTICES
         if is_fault and condition.kind not in _UNRECORDED_CONDITIONS:
             conditions.setdefault(condition.kind.value, condition)
     return conditions

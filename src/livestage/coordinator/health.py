@@ -42,6 +42,7 @@ CERTIFICATE_WARNING_S = 90 * 86400.0
 DISK_WARNING_DAYS = 7
 
 CRITICAL, WARNING, NOTICE = Severity.CRITICAL, Severity.WARNING, Severity.NOTICE
+_HEADLINE_NOTICES = (Kind.PAUSED, Kind.FEED_IDLE, Kind.SLOW_HOLDER)
 _HALT_ADVICE = {
     HaltReason.STAGE_LOST: (
         "Restart or uncordon a server that held the stage, with its disk. If every copy is gone, run "
@@ -129,7 +130,7 @@ def assess_cluster(facts: ClusterFacts) -> ClusterStatus:
             f"Idle at step {facts.head}: no batch has arrived for {format_duration(idle_s)}. "
             f"The feed's usual gaps are {format_duration(_get_feed_period(facts))}."
         )
-    if conditions and (not severity.is_healthy or conditions[0].kind in (Kind.PAUSED, Kind.FEED_IDLE)):
+    if conditions and (not severity.is_healthy or conditions[0].kind in _HEADLINE_NOTICES):
         summary, advice = conditions[0].message, conditions[0].advice
     return ClusterStatus(
         **asdict(facts),
@@ -428,15 +429,15 @@ def _get_feed_period(facts: ClusterFacts) -> float:
 
 
 def _check_speeds(facts: ClusterFacts) -> Iterator[Condition]:
-    for slow in facts.slow_holders:
+    if (slow := facts.slow_holder) is not None and _get_idle_time(facts) <= FEED_IDLE_NOTICE_S:
         message = (
-            f"{slow.worker} delays every commit: it votes {slow.delay_s:.2f} s after the first holder of "
-            f"stage {slow.stage}, in steps of {facts.step_time_s or 0.0:.2f} s."
+            f"{slow.worker} slows the job: commits wait {slow.delay_s:.2f} s for its vote in stage "
+            f"{slow.stage}, and a step takes {facts.step_time_s or 0.0:.2f} s."
         )
-        advice = "Check its CPU, disk and link. Another server takes over by itself."
+        advice = "Check its CPU, disk and link. If it is not replaced by itself, drain it."
         if not (facts.stages[slow.stage].learners or _count_spares(facts)):
             advice = "Check its CPU, disk and link. No server is free to replace it: start or uncordon one."
-        yield Condition(Kind.SLOW_HOLDER, WARNING, message, advice)
+        yield Condition(Kind.SLOW_HOLDER, NOTICE, message, advice)
 
 
 def _check_workers(facts: ClusterFacts) -> Iterator[Condition]:

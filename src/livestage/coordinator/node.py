@@ -24,7 +24,7 @@ from livestage.coordinator.log.local_log import LocalLog, LogContents, open_log
 from livestage.coordinator.revocations import Revocations
 from livestage.coordinator.schema import Leadership, StoredState
 from livestage.protocol import messages, replication
-from livestage.protocol.environment import FileSystem
+from livestage.protocol.environment import DisplacedHeartbeat, FileSystem
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.metadata import MetadataStore, TransactionResult
@@ -466,7 +466,7 @@ class Node:
                 self.term_confirmer.handle_confirmation(sender, message)
             case messages.ReportRevocations():
                 self.revocations.handle_report(sender, message.revocations)
-            case messages.DisplacedHeartbeat() if self.leader is not None:
+            case DisplacedHeartbeat() if self.leader is not None:
                 self.leader.fleet.handle_duplicate(sender, message.address)
             case messages.Vote() if self.leader is not None:
                 self.leader.handle_vote(sender, message)

@@ -115,3 +115,9 @@ class FileSystem(Protocol):
 
     def delete(self, path: str) -> None:
         """Delete a file, if it exists."""
+
+
+class DisplacedHeartbeat(Message, frozen=True):
+    """Delivered in place of a heartbeat of a second process with the sender's name. It is never sent."""
+
+    address: str

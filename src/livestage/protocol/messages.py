@@ -100,12 +100,6 @@ class WorkerCounters(Struct, frozen=True, array_like=True):
     """The part of `compute_s` that a replay of the step records takes."""
 
 
-class DisplacedHeartbeat(Message, frozen=True):
-    """The transport delivers it for a heartbeat of a second process with the sender's name. No node sends it."""
-
-    address: str
-
-
 class Heartbeat(Message, frozen=True, kw_only=True):
     """Sent to the leader periodically and on every change, and to other coordinators once a second."""
 

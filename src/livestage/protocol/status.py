@@ -111,7 +111,7 @@ class SlowHolder(Struct, frozen=True, kw_only=True):
     stage: int
     worker: str
     delay_s: float
-    """The time from the stage's first vote to this holder's, in the last step."""
+    """The mean time for which a recent commit waited for it, after the stage's first vote."""
 
 
 class StorageStatus(Struct, frozen=True, kw_only=True):
@@ -262,7 +262,7 @@ class ClusterFacts(CoordinatorFacts, frozen=True, kw_only=True):
     backlog_limit: int
     backlog_byte_share: float = 0.0
     """The bytes of the queued batches, over their limit."""
-    slow_holders: tuple[SlowHolder, ...] = ()
+    slow_holder: SlowHolder | None = None
     slow_stages: tuple[int, ...] = ()
     """The next step is overdue, and model code still runs on every holder of these. It can be skipped."""
     is_waiting_for_logs: bool

@@ -18,6 +18,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any
 
+from livestage.protocol.environment import DisplacedHeartbeat
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import (
     PROTOCOL_VERSION,

@@ -118,18 +118,23 @@ function drawLoss(curve, isLogarithmic, dataSets) {
   });
 }
 
-// Each point spans the time from its first commit to the next point's, or through the `gapS` since the last commit.
+// Each point spans the time from the commit before it to its last one. The `gapS` since the newest commit follows.
 // Steps that the leader has not read yet count with their mean interval, which is a lower bound.
 // The axis is logarithmic, so that an outage leaves slow steps visible.
 function drawIntervals(curve, gapS) {
   const spans = curve.map((point, index) => {
-    const [next, lastStep] = [curve[index + 1], point.step + point.step_count - 1];
-    const nextS = next ? (next.unix_time - point.last_unix_time) / (next.step - lastStep) : gapS;
-    const intervalS = Math.max(point.max_interval_s, nextS, MIN_DURATION_S);
-    const title = `${formatSteps(point.step, lastStep)}, ${formatDateTime(point.unix_time)}: `
+    const previous = curve[index - 1];
+    const start = previous?.last_unix_time ?? point.unix_time;
+    const leadS = previous ? (point.unix_time - start) / (point.step - previous.step - previous.step_count + 1) : 0;
+    const intervalS = Math.max(point.max_interval_s, leadS, MIN_DURATION_S);
+    const title = `${formatSteps(point.step, point.step + point.step_count - 1)}, ${formatDateTime(point.last_unix_time)}: `
       + `${point.max_step_s ? `${formatSeconds(point.max_step_s)} for a step, ` : ""}${formatSeconds(intervalS)} between commits`;
-    return { start: point.unix_time, end: next?.unix_time ?? point.last_unix_time + gapS, intervalS, stepS: point.max_step_s, title };
+    return { start, end: point.last_unix_time, intervalS, stepS: point.max_step_s, title };
   }).filter(({ start, end }) => start < end);
+  const last = spans.at(-1);
+  if (gapS > last?.intervalS) {
+    spans.push({ start: last.end, end: last.end + gapS, intervalS: gapS, title: `No commit for ${formatSeconds(gapS)}` });
+  }
   const points = spans.flatMap(({ start, end, intervalS, stepS, title }) => {
     const y = stepS ? Math.log10(Math.max(stepS, MIN_DURATION_S)) : undefined;
     return [start, end].map((x) => ({ x, y, low: -Infinity, high: Math.log10(intervalS), title }));

@@ -32,9 +32,10 @@ async function fetchJson(path) {
 function renderHealth() {
   const hasProblem = status.state === "running" && ["warning", "critical"].includes(status.severity);
   const isIdle = status.is_idle && (!hasProblem || status.conditions[0].kind === "feed_idle");
+  const isSlow = status.conditions[0]?.kind === "slow_holder";
   const halt = status.halt;
   const isLoading = halt?.stages.length > 0 && halt.loading_stages.length === halt.stages.length;
-  const label = isIdle ? "idle" : isLoading ? "loading" : hasProblem ? status.severity : status.state;
+  const label = isIdle ? "idle" : isLoading ? "loading" : hasProblem ? status.severity : isSlow ? "slow" : status.state;
   const headline = { message: status.summary, advice: status.advice };
   const healthyMemberCount = status.store_members.filter((member) => member.state === "healthy").length;
   document.title = `${label} · ${status.job_name} · livestage`;
@@ -66,9 +67,9 @@ function renderFigures() {
   setContent("rate", `${formatNumber(status.rows_per_s)} rows/s, workers ${Math.round(100 * status.busy_share)}% busy`);
   const [holder, link] = [status.slowest_stage, status.slowest_link];
   const isLinkSlower = link && link.duration_s > (holder?.duration_s ?? 0) / status.stages.length;
-  setContent("bottleneck", [holder && `slowest: ${status.slow_holders[0]?.worker ?? holder.workers[0]}`, isLinkSlower && `link ${link.workers.join(" to ")}`].filter(Boolean).join(", "));
+  setContent("bottleneck", [holder && `slowest: ${status.slow_holder?.worker ?? holder.workers[0]}`, isLinkSlower && `link ${link.workers.join(" to ")}`].filter(Boolean).join(", "));
   setContent("backlog", formatCount(status.tail - status.head, "batch", "batches"));
-  setContent("backlog-limit", `of at most ${formatInteger(status.backlog_limit)}, in ${Math.floor(100 * status.backlog_byte_share)}% of the queue's bytes`);
+  setContent("backlog-limit", `of at most ${formatInteger(status.backlog_limit)}; ${Math.floor(100 * status.backlog_byte_share)}% of the byte limit`);
   setContent("live-workers", `${live.length} of ${status.workers.length}`);
   setContent("roles", [...states].sort((a, b) => b[1].length - a[1].length).map(([state, { length }]) =>
     formatCount(length, state, ["holder", "learner", "spare"].includes(state) ? undefined : state)).join(", "));

@@ -26,7 +26,7 @@ function describeDeadline(remainingSeconds) {
 
 function createWorker(worker, status, migration) {
   const state = getWorkerState(worker);
-  const slow = status.slow_holders.find((holder) => holder.worker === worker.name);
+  const slow = status.slow_holder?.worker === worker.name && status.slow_holder;
   const title = [
     `${worker.name} (${state}) at ${worker.address}`,
     worker.zone && `zone ${worker.zone}`,

@@ -8,6 +8,7 @@ more, which shows whether another stage needs one too. See journal/reconciler.md
 """
 
 from livestage.coordinator.context import Context
+from livestage.coordinator.leader.commit_delays import CommitDelays
 from livestage.coordinator.leader.committer import Committer, StepVotes, VotePhase
 from livestage.coordinator.leader.controls import count_step_shards
 from livestage.coordinator.leader.fleet import Fleet, WorkerState, count_hosts
@@ -19,10 +20,8 @@ from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.messages import Role, Vote
 from livestage.protocol.quorum import QUORUM_SIZE
-from livestage.protocol.status import Halt, SlowHolder
+from livestage.protocol.status import Halt
 from livestage.protocol.timeouts import TIMEOUTS
-
-_LATE_PROBLEM = "delays every commit"
 
 
 class Effectiveness:
@@ -48,6 +47,7 @@ class Effectiveness:
         self._migrations = migrations
         self._health = health
         self._late_holders = LateHolders(fleet)
+        self.commit_delays = CommitDelays(fleet, context.get_time())
         self._unlinked_times: dict[str, float] = {}
         """Since when each holder has reached no holder of an adjacent stage."""
         self._owed_votes: dict[str, tuple[int, float]] = {}
@@ -87,6 +87,7 @@ class Effectiveness:
         if any(map(self._has_serial_shards, range(len(self._fleet.stages)))):
             waits_s = {}  # Commits wait for holders with several shards, which are not slow.
         self._late_holders.handle_commit(self._state.head, waits_s, self._clock.step_time_s or 0.0, now)
+        self.commit_delays.handle_commit(self._late_holders.list_delays(self._state.head, waits_s), now)
         self._no_copy_time, self.tied_holders, self._is_tie_lasting = now, {}, False
 
     def handle_tick(self, halt: Halt | None, elapsed_s: float) -> None:
@@ -127,26 +128,13 @@ class Effectiveness:
     def _report_problem(self, name: str, stage: int) -> None:
         """It is an incident only if commits may depend on the holder."""
         self._context.environment.log_event("holder_ineffective", worker=name, problem=self.problems[name])
-        if self._needs_ineffective_holder(stage):
+        holders = self._fleet.stages[stage].get_live_holders()
+        if count_hosts(w for w in holders if w.member.name not in self.problems) < QUORUM_SIZE:
             others = (w for w in self._fleet.workers.values() if w.is_live and not w.member.drain)
             plan = f"no server is free to replace it in stage {stage}"
             if self._fleet.stages[stage].learners or any(w.member.role is Role.SPARE for w in others):
                 plan = f"another server takes over stage {stage}"
             self._context.report_incident("stage_stuck", f"{name} {self.problems[name]}; {plan}")
-
-    def _needs_ineffective_holder(self, stage: int) -> bool:
-        holders = self._fleet.stages[stage].get_live_holders()
-        return count_hosts(w for w in holders if w.member.name not in self.problems) < QUORUM_SIZE
-
-    def list_slow_holders(self) -> tuple[SlowHolder, ...]:
-        """Return the late holders that commits depend on, and whose last vote was still late."""
-        return tuple(
-            SlowHolder(stage=stage, worker=name, delay_s=delay_s)
-            for name, delay_s in self._late_holders.list_current_delays()
-            if (stage := self._fleet.workers[name].member.stage) is not None
-            and self.problems.get(name) == _LATE_PROBLEM
-            and self._needs_ineffective_holder(stage)
-        )
 
     def _find_problem(self, name: str, stage: int, is_overdue: bool) -> str | None:
         now, timeout_s = self._context.get_time(), self._health.get_stuck_timeout()
@@ -157,7 +145,7 @@ class Effectiveness:
             return f"casts no vote for step {step}"
         if self._is_tie_lasting and self.tied_holders.get(stage) == name:
             return f"and another holder compute different results for step {self._state.head + 1}"
-        return _LATE_PROBLEM if name in self._late_holders.evidence_times else None
+        return "delays every commit" if name in self._late_holders.evidence_times else None
 
     def _record_links(self, worker: WorkerState, stage: int) -> None:
         """An adjacent stage's only holder is the likelier cause of a missing link."""

@@ -68,6 +68,8 @@ class WorkerState:
     live_time: float = -math.inf
     """When the worker last registered, or stopped being silent."""
     replaced_incarnations: tuple[int, ...] = ()
+    total_gap_s: float = 0.0
+    """The sum of the unusually long intervals between its heartbeats as a holder."""
     recurring_problem: str = ""
     recurrence_time: float = -math.inf
     """When a heartbeat last showed `recurring_problem`."""
@@ -439,6 +441,7 @@ class Fleet:
         gap_s = worker.liveness.record_heartbeat(now, is_acknowledgement, skipped_count)
         if gap_s > TIMEOUTS.lag_s and worker.member.role is Role.HOLDER:
             interval_s = compute_heartbeat_interval(self._context.job)
+            worker.total_gap_s += gap_s
             self._common_delay.record_gap(worker.member.name, gap_s, interval_s, now)
 
     def _record_report(self, worker: WorkerState, heartbeat: Heartbeat) -> None:

@@ -31,14 +31,9 @@ class LateHolders:
             if now - time < TIMEOUTS.restart_s
         }
 
-    def list_current_delays(self) -> list[tuple[str, float]]:
-        """Return each late holder whose newest vote was late too, with the time after its stage's first."""
-        delays_s = {
-            name: times[name] - min(times.values())
-            for _, times in sorted(self._vote_times.items())
-            for name in times.keys() & self.evidence_times.keys()
-        }
-        return sorted(item for item in delays_s.items() if item[1] > self._limit_s)
+    def list_delays(self, step: int, waits_s: Mapping[int, float]) -> dict[str, float]:
+        """Return the late voters of the last commit, each with the wait of its stage."""
+        return {next(reversed(self._vote_times[step, stage])): waits_s[stage] for stage in self._wait_times}
 
     def handle_vote(self, name: str, stage: int, step: int, now: float) -> None:
         times = self._vote_times.setdefault((step, stage), {})

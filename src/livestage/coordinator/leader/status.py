@@ -71,7 +71,7 @@ def collect_facts(
         ready_time=_find_ready_time(leader, common.unix_time),
         backlog_limit=context.config.max_pending_batches,
         backlog_byte_share=leader.sequencer.compute_byte_share(),
-        slow_holders=leader.effectiveness.list_slow_holders(),
+        slow_holder=leader.effectiveness.commit_delays.get_slow_holder(),
         slow_stages=leader.list_slow_stages(),
         is_waiting_for_logs=state.head - state.archived_step >= MAX_UNARCHIVED_STEPS,
         throttle_s=leader.throttle.get_step_delay(),
