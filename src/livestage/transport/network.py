@@ -23,7 +23,6 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import (
     PROTOCOL_VERSION,
     BulkMessage,
-    DisplacedHeartbeat,
     Heartbeat,
     Message,
     Vote,
