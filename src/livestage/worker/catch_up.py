@@ -23,6 +23,7 @@ from livestage.transfer.window import RateMeter, ReadPriority
 from livestage.worker.actions import DeleteFiles
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
+from livestage.worker.copy_relay import list_relays
 from livestage.worker.record_store import get_retained_bytes
 from livestage.worker.report import FileKind
 from livestage.worker.routing import list_replicas
@@ -263,8 +264,11 @@ class CatchUp:
 
     def _use_offers(self, copy: StateCopy, view: View, own: OwnState, commits: CommitCache) -> None:
         for sender, offer in list(self._offers.items()):
-            if not copy.accepts_offers or (view.is_copy_deferred and copy.get_remaining_bytes()):
+            if not copy.accepts_offers:
                 return
+            is_relayed = sender in list_relays(view) and copy.version in (NO_VERSION, offer.version)
+            if view.is_copy_deferred and copy.get_remaining_bytes() and not is_relayed:
+                continue
             if offer.version <= own.version:
                 del self._offers[sender]
             elif (digest := commits.fetch_state_digest(view, offer.version)) is not None:

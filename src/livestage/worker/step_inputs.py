@@ -6,7 +6,8 @@ A holder takes the streams of the adjacent stages, and a learner takes step reco
 A holder that is cut off from an adjacent stage gets the streams through its own.
 
 In a sharded step, a holder also exchanges gradients with its stage, and needs only the sums once the step is
-committed. A member that gets neither those nor the step record computes all shards and sums itself.
+committed. A member that gets neither those nor the step record computes the sums itself, and the
+shards whose pieces no other member has. After a wrong result, it computes all shards.
 """
 
 import enum
@@ -24,6 +25,7 @@ from livestage.protocol.messages import (
     ReadResponse,
     View,
 )
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import Reduction, StageCommit, StageResult, StepSpec
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.transfer.batch_fetcher import BatchFetcher
@@ -36,6 +38,7 @@ from livestage.worker.record_fetcher import MAX_ATTEMPT_COUNT, RecordFetcher
 from livestage.worker.record_prefetcher import RecordPrefetcher
 from livestage.worker.record_store import RecordStore
 from livestage.worker.rollback_loader import RollbackLoader
+from livestage.worker.routing import list_replicas
 from livestage.worker.shard_work import Work
 from livestage.worker.step_outputs import STEP_SLOT_COUNT
 from livestage.worker.step_run import StepRun
@@ -72,6 +75,8 @@ class StepInputs:
         self._progress: object = None
         self._progress_time = 0.0
         self._fallback_step = 0
+        self._urgent_head = 0
+        """The head when commits last waited for this learner. The survivor may lack the steps up to it."""
         self._reached_time = context.outbox.now
         self._busy_time = 0.0
         """When the executor last had a call to run."""
@@ -126,6 +131,8 @@ class StepInputs:
     def handle_tick(self, view: View, stepper: Stepper) -> None:
         self.streams.handle_tick(view)
         run, outbox = stepper.active_run, self._context.outbox
+        if view.is_urgent:
+            self._urgent_head = view.head
         if self.streams.has_reached_neighbors:
             self._reached_time = outbox.now
         # On a saturated link, answers are late too, and relayed streams would only add to the queue.
@@ -134,7 +141,9 @@ class StepInputs:
             self.relay.request_inputs(view, run)
         for run in stepper.active_runs:
             if run.shards is not None:
-                is_awaited = all(map(run.outputs.is_complete, run.shards.work.shards[:1]))
+                is_awaited = run.step <= view.head or all(
+                    map(run.outputs.is_complete, run.shards.work.shards[:1])
+                )
                 self._gradients[run.outputs.get_slot(0)].handle_tick(is_awaited)
         if outbox.get_running_task(Lane.COMPUTE) is not None:
             self._busy_time = outbox.now
@@ -197,7 +206,11 @@ class StepInputs:
             work = Work(tuple(assignment.own.list_shards(name)), own_slices)
         elif run is stepper.run and run.commit is not None:
             if self.source is InputSource.BOTH and not run.shards.has_all_sums:
-                work = Work(shards, slices)
+                parts = run.outputs.parts
+                missing = tuple(s for s in shards if not all((s, index) in parts for index in slices))
+                # The first holders keep the order of the adjacent stages, and the others meet them halfway.
+                is_reversed = name in list_replicas(view.members)[QUORUM_SIZE:]
+                work = Work(missing[::-1] if is_reversed else missing, slices)
             elif 0 < view.rerun_step <= run.step:
                 work = Work(shards, needs_pieces=False)
         stepper.set_work(run, work, self._get_batch(run.spec))
@@ -211,7 +224,7 @@ class StepInputs:
             if run.shards is not None:
                 streams += [(run.step, shard) for shard in run.shards.list_running_shards()]
                 idle_fetchers.remove(fetcher := self._gradients[run.outputs.get_slot(0)])
-                fetcher.fetch_parts(view, run.outputs, run.shards.work.slices, stepper.discard_count)
+                fetcher.fetch_parts(view, run.outputs, run.shards.work.slices, stepper)
         for fetcher in idle_fetchers:
             fetcher.stop()
         self.streams.set_streams(view, stepper, streams)
@@ -236,13 +249,14 @@ class StepInputs:
             self._progress, self._progress_time = progress, now
         # The sums of a committed sharded step come from the stage's own holders.
         has_usual_source = (uses_streams and not is_sharded) or bool(view.get_other_holders())
-        is_survivor = view.is_urgent or self.record_fetcher.is_refused_by_all(step, view.get_other_holders())
+        is_refused = self.record_fetcher.is_refused_by_all(step, view.get_other_holders())
         if (
             now - self._progress_time >= TIMEOUTS.silence_s
             or stepper.failed_attempt_count
             or not has_usual_source
             # A lagging survivor that lacked the previous step's record lacks this one too.
-            or (is_survivor and 0 < self._fallback_step == step - 1)
+            or ((view.is_urgent or is_refused) and 0 < self._fallback_step == step - 1)
+            or (is_refused and step <= self._urgent_head)
         ):
             self._fallback_step = step
         return InputSource.BOTH if step == self._fallback_step else usual_source
