@@ -188,7 +188,6 @@ def test_renewal_waits_for_a_leader_that_left_the_fleet_file(tmp_path, monkeypat
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reissue stores the same entry as a removal")
 def test_worker_that_left_the_fleet_file_does_not_count_as_registered(tmp_path):
     with LocalCluster(tmp_path, create_job(holders_per_stage=3), 3) as cluster:
         client, fleet = cluster.client, load_config(tmp_path / FLEET_NAME, FleetConfig)

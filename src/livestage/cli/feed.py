@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import os
 import re
+import tempfile
 import time
 from collections.abc import Iterator
 from functools import partial
@@ -99,8 +100,23 @@ def get_default_producer(source: Location, is_fixed: bool) -> str:
     return f"{'steps' if is_fixed else 'feed'}-{re.sub(r'[^A-Za-z0-9._-]', '_', name)}"[:64]
 
 
-def get_default_state_directory() -> Path:
-    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state") / "livestage" / "feed"
+@contextlib.contextmanager
+def open_default_state_directory() -> Iterator[Path]:
+    """A container may have no writable home. The job has the feed's position, so no row is fed twice."""
+    if base := os.environ.get("XDG_STATE_HOME"):
+        yield Path(base) / "livestage" / "feed"
+        return
+    with contextlib.ExitStack() as resources:
+        try:
+            (path := Path.home() / ".local" / "state" / "livestage" / "feed").mkdir(
+                parents=True, exist_ok=True
+            )
+        except (OSError, RuntimeError) as error:
+            print_notice(
+                f"the state is temporary, so a restart rereads the source: {error}; see --state-directory"
+            )
+            path = Path(resources.enter_context(tempfile.TemporaryDirectory(prefix="livestage-feed-")))
+        yield path
 
 
 def report_missing_leader(client: "Client", timeout_s: float | None) -> None:
@@ -334,7 +350,8 @@ def feed_batches(
             report_missing_leader(client, timeout)
             manifest = client.get_current_manifest()
             check_model_code(manifest)
-            job, root = manifest.config, state_directory or get_default_state_directory()
+            job = manifest.config
+            root = state_directory or resources.enter_context(open_default_state_directory())
             check_resubmission(client, manifest, root, producer, is_producer_stated)
             state_paths = list_state_paths(client, manifest.job_id, root, producer)
             has_earlier_model = bool(manifest.revision) or len(state_paths) > 1

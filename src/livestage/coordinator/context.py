@@ -42,6 +42,10 @@ class Context:
         self.last_disk_problem = ""
         self.storage = StorageStatus()
         self.unreachable_store_members: tuple[str, ...] = ()
+        self.removed_names: frozenset[str] = frozenset()
+        """The nodes that `init --update` has removed from the fleet file."""
+        self.stateless_workers: set[str] = set()
+        """The workers whose last heartbeat showed a disk without a stage."""
         self.revocation_key = b""
         self.disk_lane = DiskLane(environment, self.get_time)
         self.readiness = Readiness(self.incarnation, self.get_time)

@@ -480,6 +480,10 @@ class Node:
         verdict = self.witnesses.handle_report(sender, witness)
         if verdict is Verdict.VALID:
             self.peers.record_worker(sender)
+            if heartbeat.disk_stage is None:
+                self._context.stateless_workers.add(sender)
+            else:
+                self._context.stateless_workers.discard(sender)
             self.witnesses.record_writes(
                 sender, heartbeat.failed_witness_position, heartbeat.pending_witness_position
             )

@@ -75,7 +75,7 @@ class Notation(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     time_column: str | None = None
     """Only the forecaster has one."""
     clock_columns: tuple[str, ...] | None = None
-    """A clock time, or an hour and a minute, that complete the date in `time_column`."""
+    """A clock time, or further parts such as an hour and a minute, that complete `time_column`."""
     clock_width: Literal[4, 6] | None = None
     """The digits of a clock time such as 0015, which may have lost its leading zeros."""
     zone_column: str | None = None
@@ -90,6 +90,8 @@ class Notation(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     """Whether a time before 1973 or after 2098 is a placeholder, whose row is not used."""
     has_text_values: bool | None = None
     """Whether any text in a column of values is a gap. Otherwise only text without digits is."""
+    empty_columns: tuple[str, ...] | None = None
+    """Columns of values that the sample left empty. In them, a code such as `INC-123` is a gap too."""
     required_column: str | None = None
     """A row in which it is filled is no summary. The default is `time_column`."""
     summary_rows: Literal["skip", "keep"] | None = None

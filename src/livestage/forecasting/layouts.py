@@ -71,6 +71,9 @@ def _propose_layout(sample: LayoutSample, schema: Schema) -> Schema:
             layout,
             decimal=layout.decimal or propose_decimal(sample, value_names, schema),
             has_text_values=layout.has_text_values or is_influx_header(layout.header) or None,
+            empty_columns=layout.empty_columns
+            or tuple(name for name in value_names if name not in roles and not sample.count_kinds(name))
+            or None,
             required_column=layout.required_column
             or (select_required_column(sample, dated) if dated else None),
         )

@@ -1,16 +1,19 @@
 """Finds the columns that make up a row's time: a date, a clock time or an hour and a minute, and a zone."""
 
+import itertools
 import re
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from functools import partial
 
 import numpy as np
+import pyarrow as pa
 from msgspec import structs
 
 from livestage.feed.csv_reader import dates, times, zones
 from livestage.feed.csv_reader.records import match_cells
 from livestage.feed.proposer import names as patterns
+from livestage.feed.proposer.headers import MIN_TABLE_ROW_COUNT
 from livestage.feed.proposer.samples import LayoutSample
 from livestage.feed.proposer.time_formats import (
     MIN_FIT_SHARE,
@@ -33,6 +36,8 @@ from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
 
 MAX_CLOCK_ROW_COUNT = 200_000
 MAX_TIMES_PER_DATE = 2
+MAX_QUARTER_DAYS = 92
+SHORT_MONTH_FORMAT = "%b-%y"
 MIN_CLOCK_ADVANCE_SHARE = 0.75
 """Of the rows that repeat the date of their series. The start of a peak has about 1/2."""
 MIN_REPEATED_DATE_SHARE = 0.4
@@ -41,6 +46,8 @@ MIN_REPEATED_DATE_SHARE = 0.4
 _COMPACT_CLOCK = re.compile(r"([01]?\d|2[0-3])([0-5]\d){1,2}")
 _SHORT_DATE = re.compile(r"\d\d?[-/.]\d\d?[-/.]\d\d")
 _DATE_WORD = re.compile(rf"{patterns.TIME_WORD.pattern}|dat[eau]|fecha")
+_YEAR = re.compile(r"(19|20)\d\d")
+_SECOND_NAME = re.compile(r"second")
 _CLOCK_PART = re.compile(r"\d\d?")
 _REGION_CODE = re.compile(r"[CEMP]T")
 """A country or a state, and also a North American time zone."""
@@ -63,6 +70,16 @@ def propose_times(sample: LayoutSample, schema: Schema) -> Layout:
         raise SchemaError(f"{source_name} lacks the time's columns {absent}, and has {list(layout.names)}")
     locate, others = partial(sample.locate_cell, name), [item for item in others if item != name]
     layout = structs.replace(layout, time_column=name)
+    if layout.time_formats is None and _has_short_months(sample, name):
+        layout = structs.replace(layout, time_formats=(SHORT_MONTH_FORMAT,))
+    if (
+        layout.time_formats is None
+        and name == "year"
+        and (parts := _list_date_parts(sample, [name, *others]))
+    ):
+        if not parts[2:]:
+            parts += tuple(item for item in others if _is_clock_column(sample, item))[:1]
+        layout = structs.replace(layout, time_formats=("date",), clock_columns=layout.clock_columns or parts)
     if layout.time_formats is None:
         columns = sample.list_columns(name, tuple(schema.date_orders))
         formats = propose_time_formats(name, columns, layout, schema.date_order, locate)
@@ -108,6 +125,11 @@ def _list_readings(sample: LayoutSample, name: str) -> list[times.FloatArray]:
 def _has_only(sample: LayoutSample, name: str, is_valid: Callable[[str], object]) -> bool:
     probes = sample.list_probes(name)
     return bool(probes) and sum(bool(is_valid(cell)) for cell in probes) >= MIN_FIT_SHARE * len(probes)
+
+
+def _is_clock_column(sample: LayoutSample, name: str) -> bool:
+    is_named = patterns.CLOCK_NAME.fullmatch(name) or patterns.HOUR_NAME.fullmatch(name)
+    return bool(is_named) and _has_only(sample, name, dates.is_clock_time)
 
 
 def _has_numbers(sample: LayoutSample, name: str) -> bool:
@@ -164,12 +186,42 @@ def _select_time_column(sample: LayoutSample, names: Sequence[str]) -> str:
         or (not unix_names and select_names((name for name in named if "date" in name), dates.COMPACT_DATE))
         or named
         or select_names(filter(patterns.UNIX_TIME_NAME.fullmatch, names), UNIX_TIME)
-        or select_names(names, dates.YEAR_AND_MONTH)
+        or [name for name in names if _has_only(sample, name, dates.parse_month)]
+        or [name for name in names if _has_short_months(sample, name)]
+        or [name for name in names if name == "year" and _list_date_parts(sample, names)]
     )
     candidates = [name for name in patterns.PREFERRED_TIME_NAMES if name in candidates][:1] or candidates
     if len(candidates) != 1:
-        raise _create_time_column_error(sample, candidates)
+        error = _create_time_column_error(sample, candidates)
+        is_growing = not any(item.file.is_complete for item in sample.tables)
+        if is_growing and not candidates and len(sample.texts) < MIN_TABLE_ROW_COUNT:
+            raise SampleTooSmallError(error.cause, *error.settings)  # The lines may be parameters.
+        raise error
     return candidates[0]
+
+
+def _has_short_months(sample: LayoutSample, name: str) -> bool:
+    """`Jan-20` has a year if the rows then advance by months. Days that are read so advance by years."""
+    if not _has_only(sample, name, dates.MONTH_AND_SHORT_YEAR.fullmatch):
+        return False
+    notation = times.TimeNotation(structs.replace(sample.layout, time_formats=(SHORT_MONTH_FORMAT,)), "UTC")
+    steps_s = np.abs(np.diff(times.parse_times(pa.array(sample.list_probes(name)), notation)))
+    return len(steps_s) > 1 and (steps_s <= MAX_QUARTER_DAYS * times.SECONDS_PER_DAY).mean() >= MIN_FIT_SHARE
+
+
+def _list_date_parts(sample: LayoutSample, names: Sequence[str]) -> tuple[str, ...]:
+    """Return the columns that complete the column `year`, from `month` on, or none without a `day`."""
+
+    def has_numbers(name: str, pattern: re.Pattern[str] = _CLOCK_PART) -> bool:
+        return name in names and _has_only(sample, name, pattern.fullmatch)
+
+    if not (has_numbers("year", _YEAR) and has_numbers("month") and has_numbers("day")):
+        return ()
+    clocks = [
+        [name for name in names if pattern.fullmatch(name) and has_numbers(name)][:1]
+        for pattern in (patterns.HOUR_NAME, patterns.MINUTE_NAME, _SECOND_NAME)
+    ]
+    return ("month", "day", *(found[0] for found in itertools.takewhile(bool, clocks)))
 
 
 def _create_time_column_error(sample: LayoutSample, candidates: Sequence[str]) -> SchemaError:
@@ -203,6 +255,8 @@ def _select_clocks(
         clocks = hours[:1] + list_columns(patterns.MINUTE_NAME, _CLOCK_PART.fullmatch)[:1]
     if not clocks and len(cells.unique()) < len(cells):
         clocks = list_columns(patterns.CLOCK_NAME, _COMPACT_CLOCK.fullmatch)[:1]
+        if not clocks and not has_clock:
+            clocks = _list_short_clocks(sample, list(filter(patterns.CLOCK_NAME.fullmatch, names)), date_name)
     if not (clocks and has_clock):
         return tuple(clocks)
 
@@ -229,6 +283,19 @@ def _select_clocks(
             *(format_setting("clock_columns", value) for value in (clocks, [])),
         )
     return ()
+
+
+def _list_short_clocks(sample: LayoutSample, names: Sequence[str], date_name: str) -> list[str]:
+    """In a day's first hour, `5` stands for 00:05. Only a later time such as `105` shows that."""
+    for name in names:
+        probes = sample.list_probes(name)
+        if probes and all(_COMPACT_CLOCK.fullmatch(cell.zfill(3)) for cell in probes):
+            if max(map(len, probes)) > 2:
+                return [name]
+            if len(sample.list_probes(date_name)) == 1 and not sample.tables[-1].file.is_complete:
+                cause = f"{sample.locate_cell(name, probes[-1])}may be a clock time without its leading zeros"
+                raise SampleTooSmallError(cause, format_setting("clock_columns", []))
+    return []
 
 
 def _select_clock(sample: LayoutSample, layout: Layout, names: Sequence[str]) -> str:

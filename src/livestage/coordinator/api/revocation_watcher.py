@@ -86,5 +86,6 @@ class RevocationWatcher:
             self._file_version = version
             try:
                 self._keys = load_config(self._path, ObsoleteKeys)
+                self._coordinator.context.removed_names = frozenset(map(get_revoked_name, self._keys.removed))
             except InvalidInputError as error:
                 self._coordinator.context.report_incident("certificates_invalid", str(error))

@@ -231,6 +231,8 @@ class Membership:
         """Start the drains that SIGTERM or a faulty vote asks for, and end failed migrations."""
         for name, worker in self._fleet.workers.items():
             server, heartbeat = roster.servers[name], worker.heartbeat
+            if server.member.role is Role.RELEASED and server.member.migration_time > roster.unix_time:
+                roster.update_member(server, None, migration_time=roster.unix_time)  # A clock was set back.
             if name in self._faulty_steps:
                 roster.update_member(server, None, drain=DrainKind.QUARANTINE)
             if heartbeat is None or name in self._fleet.registrations:

@@ -22,6 +22,7 @@ from livestage.protocol.status import (
     DrainStatus,
     Halt,
     HaltReason,
+    JobState,
     MigrationStatus,
     StageStatus,
     WorkerStatus,
@@ -48,12 +49,13 @@ def collect_facts(
     assignments = [leader.assignments.get_next_assignment(index) for index in range(len(stages))]
     interval_s = leader.clock.compute_mean_period(context.get_time())
     shard_count = leader.assignments.count_shards(state.head + 1)
+    is_stage_missing = halt is None and state.head > 0 and not all(stage.holders for stage in stages)
     return ClusterFacts(
         **asdict(common),
         job_name=context.job.name,
         job_id=context.manifest.job_id,
         has_initial_snapshot=context.job.initial_snapshot is not None,
-        state=leader.health.get_job_state(halt),
+        state=JobState.UNRESPONSIVE if is_stage_missing else leader.health.get_job_state(halt),
         halt=halt,
         leader=context.name,
         live_coordinators=tuple(item.name for item in common.coordinators if item.is_live),
@@ -134,7 +136,9 @@ def _find_ready_time(leader: Leader, unix_time: float) -> float | None:
 
 def _create_stage_status(leader: Leader, index: int) -> StageStatus:
     stage, assignment = leader.fleet.stages[index], leader.assignments.get_next_assignment(index)
-    holders = tuple(worker.member.name for worker in stage.get_live_holders())
+    # A holder that has abandoned its state keeps its role until it has a view, and the leader has settled.
+    stateless_names = leader.context.stateless_workers if leader.state.head else ()
+    holders = tuple(w.member.name for w in stage.get_live_holders() if w.member.name not in stateless_names)
     return StageStatus(
         stage=index,
         holders=holders,
@@ -194,6 +198,9 @@ def _create_worker_status(
         problem = heartbeat.refusal or heartbeat.disk_error or problem
         if heartbeat.term > term:
             problem = f"it has seen term {heartbeat.term}, but the metadata store has term {term}"
+    # A removed name can be added again, with another key.
+    is_in_service = worker.is_member or (worker.is_live and member.role is not Role.RELEASED)
+    is_removed = member.name in leader.context.removed_names and not is_in_service
     return WorkerStatus(
         name=member.name,
         address=member.address,
@@ -210,7 +217,7 @@ def _create_worker_status(
         counters=WorkerCounters() if heartbeat is None else heartbeat.counters,
         drain_deadline=None if member.role is Role.RELEASED else member.drain_deadline,
         replacement_delay_s=None if worker.is_live else replacement_delay_s,
-        is_revoked=member.name in leader.state.settings.revoked,
+        is_revoked=member.name in leader.state.settings.revoked or is_removed,
         is_joined=member.name in leader.state.settings.joined_keys,
     )
 

@@ -18,6 +18,9 @@ from livestage.feed.schema import INDEX_FORMAT, Layout, Role, Schema, SchemaErro
 
 TEXT_ROLES = (Role.TEXT, Role.ID, Role.ATTRIBUTE)
 SKIP_INVALID = format_setting("on_invalid", "skip")
+_WORDS = r"^\P{Nd}*$"
+_CODE = r"^\p{L}"
+"""No notation of a number starts with a letter."""
 
 
 class TableConverter:
@@ -198,7 +201,8 @@ class TableConverter:
                 # Zero is the same in every unit, and is often written without one.
                 self._units[name] = np.where(np.abs(values) > 0, names, np.array(None))
             if is_invalid.any():
-                is_word = is_invalid & (match_cells(cells, r"^\P{Nd}*$") | bool(layout.has_text_values))
+                pattern = f"{_WORDS}|{_CODE}" if name in (layout.empty_columns or ()) else _WORDS
+                is_word = is_invalid & (match_cells(cells, pattern) | bool(layout.has_text_values))
                 message = f"column {name!r} has text such as {{!r:.80}}, and only its numbers are used"
                 self.notices += [(message.format(c), message) for c in cells.filter(is_word)[:1].tolist()]
                 is_invalid = is_invalid & ~is_word

@@ -15,12 +15,34 @@ MIDNIGHT = re.compile(r"[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)$")
 TIME_RANGE = re.compile(r"(.* (\d\d?):(\d\d))[-\u2013](\d\d?):(\d\d)", re.ASCII)
 """Also the form of a time with a negative UTC offset."""
 SHORT_YEAR_DATE = re.compile(r"(\d\d)([-. ]+[a-z]{3,9}[-. ]+)(\d\d)(?![\d:])(.*)", re.IGNORECASE | re.ASCII)
-YEAR_AND_MONTH = re.compile(r"((?:19|20)\d\d)[-/M](0[1-9]|1[0-2])")
+MONTH_AND_SHORT_YEAR = re.compile(r"[A-Za-z]{3}-\d\d", re.ASCII)
+"""Also the form of a month and a day."""
 
 _CLOCK_TIME = re.compile(r"\d{1,2}:\d\d")
 _DECIMAL_NUMBER = re.compile(r"\d+([.,]\d*)?")
 _MONTH_NAMES = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"]
-_MONTH_NAME = rf"(?P<month>{'|'.join(_MONTH_NAMES)})[a-z]*\.?"
+_OTHER_MONTH_NAMES = (
+    "enero gennaio j\u00e4nner",
+    "f\u00e9vrier f\u00e9vr fevereiro",
+    "m\u00e4rz m\u00e4r mrz maart mrt mar\u00e7o",
+    "avril avr abril",
+    "mai maio maggio mei",
+    "juin giugno",
+    "juillet juil luglio",
+    "ao\u00fbt agosto",
+    "settembre setembro",
+    "oktober okt ottobre outubro",
+    "",
+    "dezember dez d\u00e9cembre d\u00e9c diciembre dicembre dezembro",
+)
+"""Those in German, French, Spanish, Italian, Portuguese and Dutch that do not start like the English one."""
+_MONTH_NUMBERS = {
+    name: number
+    for number, names in enumerate(zip(_MONTH_NAMES, _OTHER_MONTH_NAMES, strict=True), 1)
+    for name in " ".join(names).split()
+}
+_OTHER_MONTH_NAME = "|".join(name for name in _MONTH_NUMBERS if name not in _MONTH_NAMES)
+_MONTH_NAME = rf"(?P<month>(?:{_OTHER_MONTH_NAME})(?![a-z])|{'|'.join(_MONTH_NAMES)})[a-z]*\.?"
 _WEEKDAY = r"(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?"
 _PREFIX = r"(?:[a-z]+\.?,? )?"
 _YEAR, _MONTH, _DAY = r"(?P<year>(?:19|20)\d\d)", r"(?P<month>\d\d?)", r"(?P<day>\d\d?)(?:st|nd|rd|th)?"
@@ -33,6 +55,11 @@ def _compile_patterns(*patterns: str) -> list[re.Pattern[str]]:
 
 
 _UNORDERED_DATE = re.compile(r"(\d\d?)([-/]|\. ?)(\d\d?)\2(\d{4}|\d\d(?!\.))(?!\.?\d)(.*)", re.ASCII)
+_MONTHS = _compile_patterns(
+    rf"{_YEAR}[-/M](?P<month>0[1-9]|1[0-2])",
+    rf"(?P<month>0?[1-9]|1[0-2])[-/]{_YEAR}",
+    rf"{_MONTH_NAME}[- ]{_YEAR}",
+)
 _COMMON_DATES = _compile_patterns(
     rf"(?P<year>\d{{4}})[-/.]{_MONTH}[-/.]{_DAY}(?!\d){_REST}",
     rf"{_PREFIX}{_DAY}[-. ]+{_MONTH_NAME}[-, ]+{_TRAILING_YEAR}{_REST}",
@@ -87,10 +114,20 @@ def is_clock_time(cell: str) -> bool:
     return bool(clock and (clock["zone"][:1] in "+-" or is_zone(clock["zone"])))
 
 
+def parse_month(cell: str) -> datetime | None:
+    """Return the start of a month that has a year of four digits."""
+    match = next(filter(None, (pattern.fullmatch(cell) for pattern in _MONTHS)), None)
+    return match and datetime(int(match["year"]), _get_month_number(match["month"]), 1)
+
+
+def _get_month_number(month: str) -> int:
+    return int(month) if month.isdigit() else _MONTH_NUMBERS[month.lower()]
+
+
 def parse_date(cell: str, order: str) -> tuple[datetime, str] | None:
     """Return the local time and the text after it, which is empty or should be a zone."""
-    if match := YEAR_AND_MONTH.fullmatch(cell):
-        return datetime(int(match[1]), int(match[2]), 1), ""
+    if ":" not in cell and (month := parse_month(cell)):
+        return month, ""
     date = split_date(cell, order)
     if not date or not (clock := _CLOCK_AND_ZONE.fullmatch(date.rest)):
         return None
@@ -112,8 +149,7 @@ def split_date(cell: str, order: str) -> DateParts | None:
     else:
         return None
     century = 0 if len(year) == 4 else 1900 if 1900 + int(year) >= FIRST_TWO_DIGIT_YEAR else 2000
-    month_number = int(month) if month.isdigit() else _MONTH_NAMES.index(month.lower()) + 1
-    return DateParts(century + int(year), month_number, int(day), rest)
+    return DateParts(century + int(year), _get_month_number(month), int(day), rest)
 
 
 def _convert_clock(clock: re.Match[str]) -> timedelta:

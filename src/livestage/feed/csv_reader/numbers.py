@@ -30,6 +30,8 @@ _NUMBER_WITH_CURRENCY = re.compile(r"(-?)([$\u20ac\u00a3\u00a5])\s?(.+)")
 
 def _compile_number_pattern(mark: str, separator: str) -> re.Pattern[str]:
     grouped = rf"[1-9]\d{{0,2}}(?:[{separator}{_GROUP_SEPARATORS}]\d{{3}})+"
+    if separator == ",":
+        grouped += r"|[1-9]\d?(?:,\d\d)+,\d{3}"  # As in India.
     mantissa = rf"(?:\d+|{grouped})(?:[{mark}]\d*)?|[{mark}]\d+"
     return re.compile(rf"[-+\u2212]?(?:{mantissa})(?:[eE][-+]?\d+)?", re.ASCII)
 

@@ -34,7 +34,7 @@ _ZONES = {
     for name in names.split()
 }
 _AMBIGUOUS_ABBREVIATION = re.compile(
-    r"[(\[]?([ABCGINS]ST|[AIN]DT|[CEMP]T|ART|CLT|COT|ICT|IRST|MYT|NPT|PHT|PKT|TRT|WIB)[)\]]?"
+    r"[(\[]?([ABCGINS]ST|[AIN]DT|DST|[CEMP]T|ART|CLT|COT|ICT|IRST|MYT|NPT|PHT|PKT|TRT|WIB)[)\]]?"
 )
 _OFFSET = re.compile(
     r"(?:UTC?|GMT|Z)? ?([-+\u2212\u2013]) ?([01]?\d|2[0-3])(?::?([0-5]\d)(?::00)?)?"

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from livestage.feed.column_names import is_influx_header, normalize_name, normalize_titles
 from livestage.feed.csv_reader import headers
 from livestage.feed.csv_reader.dates import is_date
-from livestage.feed.csv_reader.numbers import is_missing, split_quantity
+from livestage.feed.csv_reader.numbers import is_missing, is_number, split_quantity
 from livestage.feed.csv_reader.records import Records, split_records
 from livestage.feed.csv_reader.units import find_unit
 from livestage.feed.proposer.names import TIME_NAME, TIME_WORD
@@ -123,11 +123,22 @@ def _match_header(
         return _select_table(source_name, delimiter, lines, tables)
     # Without a column of numbers or dates, only the convention tells the header from a row.
     first, *others = lines
+    if all(map(_is_numbered_title, first.cells)) and all(
+        len(row.cells) == len(first.cells) and all(is_number(c) or is_missing(c) for c in row.cells)
+        for row in others
+    ):
+        return FoundHeader(delimiter, tuple(first.cells), first.number)
     is_table = set(first.kinds[1:]) == {"text"} and all(len(row.cells) == len(first.cells) for row in others)
     if not is_table or first.has_data or headers.is_empty_export("\n".join(line.text for line in lines)):
         return None
     may_be_title = len(others) < MIN_TABLE_ROW_COUNT
     return FoundHeader(delimiter, tuple(first.cells), first.number, may_be_title=may_be_title)
+
+
+def _is_numbered_title(cell: str) -> bool:
+    """Whether `cell` is like `5 min load`: a number and several words, which are no known unit."""
+    match = re.fullmatch(r"\d+ ?([^\W\d]\D* \D+)", cell)
+    return match is not None and find_unit(match[1]) is None
 
 
 def _is_text_table(lines: list[_Line]) -> bool:

@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from livestage.protocol.errors import LivestageError
 from tests.coordinator.calls import call_method
 from tests.simulation.scenarios import stop_feed
@@ -11,7 +9,6 @@ from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker that left its history stays a holder")
 def test_status_lists_no_holder_that_has_abandoned_its_state():
     """The workers keep the incarnations that the restored membership lists."""
     with create_simulation(settings=Settings(server_count=4, holders_per_stage=2)) as simulation:
