@@ -40,6 +40,19 @@ def test_producer_resumes_steps_after_an_update_without_its_state_directory(tmp_
         assert cluster.client.get_status().head == 4
 
 
+def test_feed_resumes_without_a_home_directory(tmp_path, monkeypatch):
+    monkeypatch.delenv("XDG_STATE_HOME", raising=False)
+    monkeypatch.setenv("HOME", str(source := tmp_path / "rows.csv"))  # Not even root can write below a file.
+    with LocalCluster(
+        tmp_path / "cluster", replace(create_job(), model=f"{__name__}:RowRegressor"), 2
+    ) as cluster:
+        for row_count in (4, 8):
+            source.write_text("value\n" + "".join(f"{n / 100}\n" for n in range(row_count)))
+            result = run_command("feed", source, "--wait", "--rows-per-batch", 4, cluster=cluster)
+            assert "the state is temporary" in result.stderr
+            assert cluster.client.get_status().head == row_count // 4
+
+
 def test_stream_without_its_state_file_asks_for_an_operator_certificate_once(tmp_path):
     (source := tmp_path / "spool").mkdir()
     job = replace(create_job(), model=f"{__name__}:RowRegressor")

@@ -104,7 +104,10 @@ def test_page_follows_a_migration_a_halt_and_the_loss_of_the_leader(tmp_path):
         ]
         assert get_texts(browser, "#loss-chart .axis-x span") == ["step 1", "step 5"]
         assert get_texts(browser, "#versions") == [f"version {__version__} on 6 nodes"]
-        browser.find_element("css selector", "#step-time-chart svg").click()
+        browser.execute_script(
+            """document.querySelector("#step-time-chart .readout")
+                .dispatchEvent(new MouseEvent("click", { bubbles: true }))"""
+        )
         wait_for_text(browser, "#readout", "for a step")
 
         assert get_texts(browser, "#metrics, #validation-results") == []
