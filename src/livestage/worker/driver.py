@@ -59,9 +59,7 @@ class Worker:
         self._queue_task = queue_task
         self._trace = TraceRecorder()
         self._schedule = DrainSchedule(config, manifest)
-        self._inference = InferenceServer(
-            environment, self.machine, installations, manifest.config.stage_count, self.handle_event
-        )
+        self._inference = InferenceServer(environment, self.machine, installations, self.handle_event)
 
     @property
     def is_released(self) -> bool:

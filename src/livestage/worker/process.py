@@ -61,7 +61,7 @@ def run_worker(
         resolve_core_count(config, manifest),
         read_revision(file_system),
         partial(write_revision, file_system),
-        find_disk_limit_problem(config, manifest),
+        partial(find_disk_limit_problem, config),
         has_idle_priority=config.priority == "idle",
     )
     with contextlib.closing(installations), lock_directory(data_directory):
