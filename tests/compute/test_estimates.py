@@ -1,25 +1,30 @@
 """The cost model and the recommendations of `livestage check`."""
 
 import json
-import tomllib
+import math
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
+from transformers import LlamaConfig, LlamaForCausalLM
 
 from livestage.cli.fleet_estimate import EXCHANGE_EFFICIENCY, Link, Workload, estimate_fleet, estimate_step_s
 from livestage.cli.main import main
 from livestage.cli.recommendation import MAX_UTILIZATION, SettingsSearch
 from livestage.compute.check.profiles import (
     CodecProfile,
-    JobProfile,
     JobScaling,
     MicrobatchSample,
+    Split,
     StageCosts,
     StageScaling,
 )
-from livestage.protocol.config_files import save_config
-from livestage.protocol.job import JobConfig, JobManifest
+from livestage.compute.check.scaling import measure_scaling
+from livestage.compute.manifest import build_manifest
+from livestage.compute.model import ModuleModel
+from livestage.protocol.config_files import load_config, save_config
+from livestage.protocol.job import JobConfig
 from tests.compute import composed, sharded
 
 LINK = Link(1000, 0.01)
@@ -61,7 +66,7 @@ def test_sharded_estimates_follow_the_size_of_the_gradient():
     assert 50e6 < small.disk_bytes_per_day / 8640 <= large.disk_bytes_per_day / 8640 - 350e6
 
 
-def create_search(link, period_s):
+def create_search(link, period_s, memory_bytes=math.inf, **settings):
     """Return a search with about the costs of the reference job."""
     samples = {
         precision: [
@@ -71,6 +76,7 @@ def create_search(link, period_s):
                 gradient_bytes=168_000 * rows,
                 forward_s=row_s * (rows + 1),
                 backward_s=row_s * (rows + 1),
+                memory_bytes=3_000_000 * rows,
                 weight_gradient_s=0.02 + 2 * rows * row_s,
             )
             for rows in (1, 4, 16)
@@ -78,13 +84,11 @@ def create_search(link, period_s):
         for precision, row_s in (("float32", 0.005), ("int8", 0.0015))
     }
     stage = StageScaling(state_bytes=10**9, parameter_count=83_000_000, apply_s=0.1, samples=samples)
-    codecs = {bits: CodecProfile(size=bits / 8, encode_s=3e-10, add_s=3e-10) for bits in (32, 8, 4)}
-    config = replace(CONFIG, stage_count=24)
-    manifest = JobManifest(
-        job_id="", config=config, numerics_profile="", fingerprint={}, batch_schema={}, stages=()
-    )
-    profile, scaling = JobProfile(manifest, 64, 6400, 4, []), JobScaling([stage] * 24, codecs, False)
-    return SettingsSearch(profile, scaling, link, period_s), config
+    codecs = {bits: CodecProfile(size=bits / 8, encode_s=3e-10, add_s=3e-10) for bits in (32, 8, 4, 2)}
+    config = replace(CONFIG, stage_count=24, **settings)
+    splits = {24: Split([stage] * 24)}
+    scaling = JobScaling(config=config, row_count=64, batch_bytes=6400, splits=splits, codecs=codecs)
+    return SettingsSearch(scaling, link, period_s, memory_bytes), config
 
 
 def test_largest_batch_fits_the_period_and_larger_microbatches_do_not():
@@ -98,20 +102,62 @@ def test_largest_batch_fits_the_period_and_larger_microbatches_do_not():
 
 def test_recommendation_follows_fleet_size_and_link_rate():
     search, _ = create_search(LINK, 3)
-    quantized = search.recommend_settings(200, 240, allows_shards=True, allows_approximations=True)
+    quantized = search.recommend_settings(200, 240, allows_approximations=True)
     expected = {
-        "data_parallel_size": 4,
+        "data_parallel_size": "auto",
         "holders_per_stage": 10,
         "matmul_precision": "int8",
-        "gradient_bits": 4,
+        "update_delay": 1,
     }
     assert quantized.settings.items() >= expected.items()
-    exact = search.recommend_settings(200, 240, allows_shards=True, allows_approximations=False)
+    exact = search.recommend_settings(200, 240, allows_approximations=False)
     assert (exact.settings["data_parallel_size"], exact.settings["matmul_precision"]) == (1, "float32")
     assert quantized.row_count > 4 * exact.row_count
-    assert search.recommend_settings(48, 72, True, True).settings["data_parallel_size"] == 1
+    assert search.recommend_settings(48, 72, True).settings["data_parallel_size"] == 1
     fast_search, _ = create_search(Link(100_000, 0.001), 10)
-    assert fast_search.recommend_settings(200, 240, True, False).settings["data_parallel_size"] == 4
+    assert fast_search.recommend_settings(200, 240, False).settings["data_parallel_size"] == "auto"
+
+
+def test_recommendation_is_not_slower_than_the_job_and_keeps_the_memory_limit():
+    settings = {"data_parallel_size": 4, "matmul_precision": "int8", "gradient_bits": 2, "boundary_bits": 8}
+    search, config = create_search(LINK, 2, holders_per_stage=10, **settings)
+    unlimited = search.recommend_settings(200, 240, True)
+    assert unlimited.row_count >= search.find_best_batch(config).row_count
+    limit_bytes = unlimited.peak_memory_bytes - 100e6
+    limited = create_search(LINK, 2, limit_bytes, **settings)[0].recommend_settings(200, 240, True)
+    assert limited.peak_memory_bytes <= limit_bytes and limited.row_count < unlimited.row_count
+    assert create_search(LINK, 2, 3e9)[0].recommend_settings(200, 240, True) is None
+
+
+class RepeatedBlocks(ModuleModel):
+    def build_module(self):
+        sizes = {"hidden_size": 32, "intermediate_size": 64, "num_attention_heads": 2, "vocab_size": 50}
+        return LlamaForCausalLM(LlamaConfig(**sizes, num_hidden_layers=6, use_cache=False))
+
+    def create_example_batch(self):
+        return {"tokens": np.arange(32).reshape(4, 8)}
+
+    def get_inputs(self, batch):
+        return batch["tokens"]
+
+    def compute_loss(self, output, batch):
+        return output.logits.square().mean()
+
+
+@pytest.mark.parametrize(
+    ("model", "options", "max_stage_count"),
+    [
+        (f"{__name__}:RepeatedBlocks", {}, 8),
+        ("livestage.forecasting.model:TrafficForecaster", {"block_count": 6}, 6),
+    ],
+)
+def test_three_timed_blocks_give_the_sizes_of_every_split(model, options, max_stage_count):
+    job, totals = JobConfig(name="blocks", model=model, stage_count=2, options=options), set()
+    splits = measure_scaling(job, lambda _, total: totals.add(total)).splits
+    assert (totals, sorted(splits)) == ({3}, list(range(1, max_stage_count + 1)))
+    job = replace(job, stage_count=4, split_points=splits[4].split_points or msgspec.UNSET)
+    expected = [stage.state_bytes for stage in build_manifest(job).stages]
+    assert [stage.state_bytes for stage in splits[4].stages] == pytest.approx(expected, rel=0.1)
 
 
 def run_check(directory, capsys, job, *options, status=0):
@@ -124,11 +170,21 @@ def run_check(directory, capsys, job, *options, status=0):
 
 def test_recommended_settings_form_a_job_that_passes_the_check(tmp_path, capsys):
     job = sharded.create_job(shard_count=1)
-    output = run_check(tmp_path, capsys, job, "--servers", "30", "--step-period-s", "0.2")
+    output = run_check(
+        tmp_path,
+        capsys,
+        job,
+        "--servers",
+        "30",
+        "--step-period-s",
+        "0.2",
+        "--output",
+        str(path := tmp_path / "sized.toml"),
+    )
     assert "rows fit a period of 0.2 s" in output
-    lines = output.partition("In float32")[2].partition("\n\n")[0].partition("\n")[2]
-    recommended = msgspec.convert(msgspec.to_builtins(job) | tomllib.loads(lines), JobConfig)
-    assert (recommended.data_parallel_size, recommended.holders_per_stage) == (4, 10)
+    recommended = load_config(path, JobConfig)
+    assert recommended.has_auto_layout and 24 <= recommended.stage_count * recommended.holders_per_stage <= 30
+    assert "a new file" in run_check(tmp_path, capsys, job, "--servers", "30", "-o", str(path), status=1)
     assert json.loads(run_check(tmp_path, capsys, recommended, "--json"))["stages"][0]["sum_bytes"] > 0
 
 

@@ -1,6 +1,8 @@
 """`livestage check`."""
 
 import json
+import math
+import tomllib
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -14,14 +16,15 @@ from livestage.cli.fleet_estimate import (
     estimate_fleet,
     estimate_peak_disk_bytes,
 )
-from livestage.cli.options import JsonOption
-from livestage.cli.output import create_progress_bar, print_json
+from livestage.cli.options import JsonOption, require_option
+from livestage.cli.output import create_progress_bar, print_json, show_progress
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.quorum import QUORUM_SIZE
 
 if TYPE_CHECKING:
-    from livestage.cli.recommendation import Advice
+    from livestage.cli.recommendation import Advice, Recommendation
     from livestage.compute.check.profiles import JobProfile
+    from livestage.protocol.job import JobConfig
 
 
 app = typer.Typer()
@@ -38,26 +41,65 @@ def check_job(
     min_servers: Annotated[
         int | None, typer.Option(help="Workers left after a reclaim. Default: one fewer for each stage.")
     ] = None,
+    memory_gb: Annotated[
+        float | None, typer.Option(min=0.001, help="The memory that a worker may use.")
+    ] = None,
+    output_path: Annotated[
+        Path | None,
+        typer.Option("--output", "-o", help="With --servers: write the recommended job to this new file."),
+    ] = None,
+    is_exact: Annotated[
+        bool, typer.Option("--exact", help="With --output: write the one in float32.")
+    ] = False,
     is_json: JsonOption = False,
 ) -> None:
-    """Try the model on its example batch, estimate its costs, and recommend settings for a fleet."""
+    """Try the model on its example batch and estimate its costs. With --servers, only recommend settings."""
     from livestage.protocol.config_files import load_config
     from livestage.protocol.job import JobConfig
 
     config = load_config(job_file, JobConfig)
     server_range = _resolve_server_range(servers, min_servers, config.stage_count)
+    require_option("--servers", servers is not None, {"--output": output_path})
+    require_option("--servers or --step-period-s", bool(servers or step_period_s), {"--memory-gb": memory_gb})
+    require_option("--output", output_path is not None, {"--exact": is_exact or None})
+    if output_path is not None and (output_path.exists() or not output_path.absolute().parent.is_dir()):
+        raise InvalidInputError(
+            f"--output {str(output_path)!r}: expected a new file in an existing directory"
+        )
 
-    from livestage.cli.recommendation import Advice, create_advice
+    from livestage.cli.recommendation import Advice, SettingsSearch, create_advice
     from livestage.compute.check.job_check import profile_job
+    from livestage.compute.check.scaling import measure_scaling
     from livestage.compute.numerics import activate_profile
 
     activate_profile(cores)
-    link, needs_advice = Link(link_mbps, round_trip_ms / 1000), bool(step_period_s or server_range)
+    link, memory_bytes = Link(link_mbps, round_trip_ms / 1000), (memory_gb or math.inf) * 1e9
+    if server_range is not None:
+        with show_progress("Timing the distinct blocks") as update_progress:
+            scaling = measure_scaling(config, update_progress)
+        advice = create_advice(SettingsSearch(scaling, link, step_period_s, memory_bytes), server_range)
+        if is_json:
+            print_json(advice)
+        else:
+            if step_period_s:
+                _print_largest_batch(advice, step_period_s)
+                if (needed_count := config.stage_count * config.leading_holder_count) > server_range[0]:
+                    print(f"That needs {needed_count} servers, but only {server_range[0]} stay.")
+            _print_recommendations(advice, *server_range)
+        if output_path is not None:
+            _write_job(job_file, config, advice.exact if is_exact else advice.quantized, output_path)
+        return
     with create_progress_bar() as progress:
-        task = progress.add_task("Trying the stages", total=(2 + needs_advice) * config.stage_count)
+        task = progress.add_task("Trying the stages", total=2 * config.stage_count)
         profile, advice = profile_job(config, lambda: progress.advance(task)), Advice()
-        if needs_advice:
-            advice = create_advice(profile, link, step_period_s, server_range, lambda: progress.advance(task))
+    if step_period_s:
+        with show_progress("Timing the distinct blocks") as update_progress:
+            scaling = measure_scaling(
+                replace(config, microbatch_count=profile.microbatch_count), update_progress
+            )
+        if profile.microbatch_effect is not None or profile.manifest.single_microbatch_reason:
+            scaling = replace(scaling, is_microbatch_count_fixed=True)
+        advice = create_advice(SettingsSearch(scaling, link, step_period_s, memory_bytes), None)
     config = replace(config, microbatch_count=profile.microbatch_count)
     workload = Workload(config, profile.row_count, profile.batch_bytes, profile.stages)
     estimate, disk_sizes = estimate_fleet(workload, link, step_period_s), estimate_peak_disk_bytes(workload)
@@ -82,8 +124,6 @@ def check_job(
         _print_report(profile, estimate, disk_sizes, link)
         if step_period_s:
             _print_largest_batch(advice, step_period_s)
-        if server_range is not None:
-            _print_recommendations(advice, *server_range)
         _print_notes(profile)
 
 
@@ -157,18 +197,45 @@ def _print_recommendations(advice: "Advice", min_server_count: int, server_count
     print(f"\nRecommended for {server_count} servers, of which at least {min_server_count} stay:")
     for title, item in (("In float32", advice.exact), ("With quantization", advice.quantized)):
         if item is None:
-            print(f"\n  {title}: no batch fits the period.")
+            print(f"\n  {title}: no batch fits the period and the memory.")
         elif item is advice.quantized and item == advice.exact:
             print("\n  Quantization gains too little.")
         else:
+            used_count = item.settings["stage_count"] * item.settings["holders_per_stage"]
             print(
                 f"\n  {title}: {item.row_count} rows a batch, a step of {item.estimate.step_s:.3g} s, "
+                f"{used_count} servers, {decimal(item.peak_memory_bytes)} of memory, "
                 f"{decimal(item.estimate.disk_bytes_per_day)} of disk writes per holder and day"
             )
             for key, value in item.settings.items():
                 print(f"    {key} = {json.dumps(value)}")
     if advice.shard_refusal is not None:
-        print(f"\nMore servers add no throughput to this model. The cause: {advice.shard_refusal}.")
+        print(
+            f"\nThis model gains only from more stages, not from shards. The cause: {advice.shard_refusal}."
+        )
+    print("\nThe model was only timed. To test a job, run `livestage check` without --servers.")
+
+
+def _write_job(source_path: Path, config: "JobConfig", item: "Recommendation | None", path: Path) -> None:
+    import tomli_w
+
+    if item is None:
+        raise InvalidInputError(
+            f"--output {str(path)!r} is not written: no batch fits the period and the memory"
+        )
+    document = tomllib.loads(source_path.read_text("utf-8-sig"))
+    if "split_points" in item.settings or item.settings["stage_count"] != config.stage_count:
+        document = {
+            key: value for key, value in document.items() if key not in ("split_points", "stage_layers")
+        }
+    if config.initial_snapshot is not None:
+        document["initial_snapshot"] = config.initial_snapshot  # It was relative to `source_path`.
+    if config.model.startswith("livestage.forecasting."):
+        document.setdefault("options", {})["batch_rows"] = item.row_count
+    header = (
+        f"# From `livestage check`: {item.row_count} rows a batch take about {item.estimate.step_s:.3g} s.\n"
+    )
+    path.write_text(header + tomli_w.dumps(document | item.settings), "utf-8")
 
 
 def _print_notes(profile: "JobProfile") -> None:

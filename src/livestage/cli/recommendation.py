@@ -1,36 +1,41 @@
 """Predicts a job's costs with other settings and batch sizes, and searches for the best ones for a fleet."""
 
 import bisect
-import itertools
-from collections.abc import Callable, Iterator, Sequence
-from typing import Any
+import functools
+import math
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from livestage.cli.fleet_estimate import FleetEstimate, Link, Workload, estimate_fleet, estimate_step_s
-from livestage.compute.check.profiles import (
-    SAMPLE_MICROBATCH_COUNT,
-    JobProfile,
-    JobScaling,
-    StageCosts,
-    StageScaling,
-)
-from livestage.compute.check.scaling import find_shard_refusal, measure_scaling
+from livestage.compute.check.profiles import SAMPLE_MICROBATCH_COUNT, JobScaling, StageCosts, StageScaling
 from livestage.protocol.batches import MAX_BATCH_BYTES
 from livestage.protocol.job import MAX_MICROBATCH_COUNT, MAX_SHARD_COUNT, JobConfig
 
 MAX_UTILIZATION = 0.9
 """The step's share of the period. The remainder clears the backlog after a fault."""
 MIN_GAIN = 1.05
-"""The factor by which one more shard or approximation must raise the rows per second."""
+"""The factor by which a shard, an approximation or twice the stages must raise the rows per second."""
 MIN_RECOMMENDED_HOLDER_COUNT = 5
+MAX_RECOMMENDED_STATE_BYTES = 1.6e9
+"""A larger stage takes longer to copy than the guarantees assume."""
+PROCESS_BYTES = 700_000_000
+"""A worker, its template and an executor without a model."""
 _APPROXIMATIONS: dict[str, tuple[Any, ...]] = {
     "matmul_precision": ("float32", "int8"),
-    "gradient_bits": (32, 8, 4),
-    "boundary_bits": (32, 16),
+    "gradient_bits": (32, 8, 4, 2),
+    "boundary_bits": (32, 16, 8),
+    "update_delay": (0, 1),
 }
-_RECOMMENDED_KEYS = ("data_parallel_size", "holders_per_stage", "microbatch_count", *_APPROXIMATIONS)
+_RECOMMENDED_KEYS = (
+    "stage_count",
+    "data_parallel_size",
+    "holders_per_stage",
+    "microbatch_count",
+    *_APPROXIMATIONS,
+)
 
 
 class Recommendation(Struct, frozen=True):
@@ -38,40 +43,33 @@ class Recommendation(Struct, frozen=True):
     """Keys of the job file."""
     row_count: int
     estimate: FleetEstimate
+    peak_memory_bytes: int
 
 
 class Advice(Struct, frozen=True):
-    """A recommendation is `None` if it was not requested, or if no batch fits the period."""
+    """A recommendation is `None` if it was not requested, or if no batch fits the period and the memory."""
 
     largest_batch: Recommendation | None = None
-    """With the job's own shards and precisions."""
+    """With the job's own stages, shards and precisions."""
     exact: Recommendation | None = None
     quantized: Recommendation | None = None
     shard_refusal: str | None = None
 
 
-def create_advice(
-    profile: JobProfile,
-    link: Link,
-    period_s: float,
-    server_range: tuple[int, int] | None,
-    on_progress: Callable[[], None],
-) -> Advice:
-    """`server_range` is the smallest and the usual number of workers. One progress call per stage."""
-    search = SettingsSearch(profile, measure_scaling(profile, on_progress), link, period_s)
-    largest_batch = (
-        search.describe_workload(search.find_best_batch(profile.manifest.config)) if period_s else None
-    )
+class _Choice(NamedTuple):
+    stage_count: int
+    shard_count: int
+    levels: tuple[int, ...]
+    """Indices into the values of `_APPROXIMATIONS`."""
+
+
+def create_advice(search: "SettingsSearch", server_range: tuple[int, int] | None) -> Advice:
+    """`server_range` is the smallest and the usual number of workers."""
+    own_workload = search.find_best_batch(search.scaling.config) if search.period_s else None
     if server_range is None:
-        return Advice(largest_batch)
-    refusal = find_shard_refusal(profile)
-    exact, quantized = (
-        search.recommend_settings(
-            *server_range, allows_shards=refusal is None, allows_approximations=is_allowed
-        )
-        for is_allowed in (False, True)
-    )
-    return Advice(largest_batch, exact, quantized, refusal)
+        return Advice(search.describe_workload(own_workload))
+    exact, quantized = (search.recommend_settings(*server_range, is_allowed) for is_allowed in (False, True))
+    return Advice(search.describe_workload(own_workload), exact, quantized, search.scaling.shard_refusal)
 
 
 def _interpolate(points: Sequence[tuple[int, float]], row_count: float) -> float:
@@ -87,21 +85,27 @@ def _interpolate(points: Sequence[tuple[int, float]], row_count: float) -> float
 class SettingsSearch:
     """With a `period_s` of 0, the batch keeps the example's rows, and the search minimizes the step time."""
 
-    def __init__(self, profile: JobProfile, scaling: JobScaling, link: Link, period_s: float) -> None:
-        self._profile = profile
-        self._scaling = scaling
+    def __init__(
+        self, scaling: JobScaling, link: Link, period_s: float, memory_bytes: float = math.inf
+    ) -> None:
+        self.scaling = scaling
+        self.period_s = period_s
         self._link = link
-        self._period_s = period_s
+        self._memory_bytes = memory_bytes
 
     def predict_workload(
         self, config: JobConfig, microbatch_rows: int, shard_microbatch_count: int
     ) -> Workload:
         config = replace(config, microbatch_count=shard_microbatch_count * config.max_shard_count)
-        row_count = microbatch_rows * config.microbatch_count
-        stages = [self._predict_costs(config, stage, microbatch_rows) for stage in self._scaling.stages]
-        return Workload(
-            config, row_count, self._profile.batch_bytes * row_count // self._profile.row_count, stages
-        )
+        row_count, scaling = microbatch_rows * config.microbatch_count, self.scaling
+        stages: list[StageCosts] = []
+        previous = None
+        for stage in scaling.splits[config.stage_count].stages:
+            stages.append(
+                stages[-1] if stage == previous else self._predict_costs(config, stage, microbatch_rows)
+            )
+            previous = stage
+        return Workload(config, row_count, scaling.batch_bytes * row_count // scaling.row_count, stages)
 
     def _predict_costs(self, config: JobConfig, stage: StageScaling, microbatch_rows: int) -> StageCosts:
         count, samples = (
@@ -119,7 +123,7 @@ class SettingsSearch:
             shard_rows,
         )
         costs = StageCosts(
-            state_bytes=stage.state_bytes,
+            state_bytes=stage.state_bytes + config.update_delay * stage.section_bytes,
             activation_bytes=round(
                 largest.activation_bytes * size_factor + largest.tied_weight_bytes * bits_factor
             ),
@@ -134,7 +138,7 @@ class SettingsSearch:
         )
         if not config.is_sharded:
             return costs
-        codec = self._scaling.codecs[config.gradient_bits]
+        codec = self.scaling.codecs[config.gradient_bits]
         return replace(
             costs,
             update_s=stage.apply_s,
@@ -143,85 +147,170 @@ class SettingsSearch:
             sum_bytes=round(codec.size * stage.parameter_count),
         )
 
-    def _fits_period(self, workload: Workload) -> bool:
+    def predict_memory(self, workload: Workload) -> int:
+        """Return the peak of the largest holder, which keeps three images of its state.
+
+        With "auto", one shard can be nearly the whole batch. With `update_delay`, a holder that has lost its
+        peers keeps all shards of two steps open.
+        """
+        config, sizes = workload.config, []
+        is_whole_batch = config.update_delay or self._uses_auto_layout(config)
+        open_rows = workload.row_count / (1 if is_whole_batch else config.max_shard_count)
+        for stage, costs in zip(self.scaling.splits[config.stage_count].stages, workload.stages, strict=True):
+            sample, weight_bytes = stage.samples[config.matmul_precision][-1], 4 * stage.parameter_count
+            # The tied weights and their gradients exist as tensors and as payloads of both processes.
+            step_bytes = weight_bytes + 6 * max(sample.tied_weight_bytes, sample.tied_gradient_bytes)
+            row_bytes = sample.memory_bytes + 2 * (sample.activation_bytes + sample.gradient_bytes)
+            step_bytes += round(open_rows * row_bytes / sample.row_count) + 3 * costs.sum_bytes
+            sizes.append(
+                3 * costs.state_bytes + step_bytes + config.update_delay * (step_bytes + 2 * weight_bytes)
+            )
+        return PROCESS_BYTES + max(sizes)
+
+    def _uses_auto_layout(self, config: JobConfig) -> bool:
+        return config.is_sharded and not self.scaling.is_microbatch_count_fixed
+
+    def _fits_limits(self, workload: Workload) -> bool:
         return (
             workload.batch_bytes <= MAX_BATCH_BYTES
-            and estimate_step_s(workload, self._link) <= MAX_UTILIZATION * self._period_s
+            and estimate_step_s(workload, self._link) <= MAX_UTILIZATION * (self.period_s or math.inf)
+            and (self._memory_bytes == math.inf or self.predict_memory(workload) <= self._memory_bytes)
         )
 
     def _compute_rows_per_s(self, workload: Workload) -> float:
-        if self._period_s:
-            return workload.row_count / self._period_s
-        return self._profile.row_count / estimate_step_s(workload, self._link)
+        if self.period_s:
+            return workload.row_count / self.period_s
+        return self.scaling.row_count / estimate_step_s(workload, self._link)
 
     def _list_microbatch_counts(self, shard_count: int) -> list[int]:
         """Return the counts for one shard. The job's total stays if it affects the model's result."""
-        profile = self._profile
-        if self._scaling.is_microbatch_count_fixed:
-            return [] if profile.microbatch_count % shard_count else [profile.microbatch_count // shard_count]
+        if self.scaling.is_microbatch_count_fixed:
+            count, remainder = divmod(self.scaling.config.microbatch_count, shard_count)
+            return [] if remainder else [count]
         counts = {round(2 ** (exponent / 3)) for exponent in range(3 * MAX_MICROBATCH_COUNT.bit_length())}
         return sorted(count for count in counts if count * shard_count <= MAX_MICROBATCH_COUNT)
 
-    def _size_batch(self, config: JobConfig, count: int) -> Workload | None:
+    def _size_batch(self, config: JobConfig, count: int, min_row_count: int) -> Workload | None:
         """Choose the rows of a batch that has `count` microbatches in each shard."""
-        total_count = count * config.max_shard_count
-        if not self._period_s:
-            rows = -(-self._profile.row_count // total_count) if total_count <= self._profile.row_count else 0
-        else:
-            limit = 1
-            while self._fits_period(self.predict_workload(config, limit, count)):
-                limit *= 2
-            rows = bisect.bisect_left(
-                range(1, limit),
-                True,
-                limit // 2,
-                key=lambda rows: not self._fits_period(self.predict_workload(config, rows, count)),
-            )
-        return self.predict_workload(config, rows, count) if rows else None
+
+        def is_too_large(rows: int) -> bool:
+            return not self._fits_limits(self.predict_workload(config, rows, count))
+
+        total_count, example_count = count * config.max_shard_count, self.scaling.row_count
+        rows = -(-(min_row_count if self.period_s else example_count) // total_count)
+        if is_too_large(rows) or (not self.period_s and total_count > example_count):
+            return None
+        if self.period_s:
+            while not is_too_large(2 * rows):
+                rows *= 2
+            rows = bisect.bisect_left(range(2 * rows), True, rows + 1, key=is_too_large) - 1
+        return self.predict_workload(config, rows, count)
 
     def find_best_batch(self, config: JobConfig) -> Workload | None:
-        """Choose the rows and the microbatch count. Return `None` if no batch fits the period."""
-        counts = self._list_microbatch_counts(config.max_shard_count)
-        workloads = filter(None, (self._size_batch(config, count) for count in counts))
+        """Choose the rows and the microbatch count. Return `None` if no batch fits the limits."""
+        if any(
+            config.matmul_precision not in s.samples for s in self.scaling.splits[config.stage_count].stages
+        ):
+            return None
+        workloads: list[Workload] = []
+        for count in self._list_microbatch_counts(config.max_shard_count):
+            if workload := self._size_batch(config, count, workloads[-1].row_count + 1 if workloads else 1):
+                workloads.append(workload)
         return max(workloads, key=self._compute_rows_per_s, default=None)
 
+    def _list_stage_counts(self, min_server_count: int) -> list[int]:
+        """Beside the job's own, a count must leave the default redundancy, and stages that copy in time."""
+        sizes = {
+            count: max(stage.state_bytes for stage in split.stages)
+            for count, split in self.scaling.splits.items()
+            if count * MIN_RECOMMENDED_HOLDER_COUNT <= min_server_count
+        }
+        max_bytes = max(MAX_RECOMMENDED_STATE_BYTES, min(sizes.values(), default=0))
+        return sorted({self.scaling.config.stage_count, *(n for n in sizes if sizes[n] <= max_bytes)})
+
     def recommend_settings(
-        self, min_server_count: int, server_count: int, allows_shards: bool, allows_approximations: bool
+        self, min_server_count: int, server_count: int, allows_approximations: bool
     ) -> Recommendation | None:
-        """With `min_server_count` servers, each holder still computes only one shard."""
-        config = self._profile.manifest.config
-        max_shard_count = min_server_count // config.stage_count // config.computations_per_shard
-        scored = []
-        for shard_count in range(
-            1, 1 + (max(1, min(MAX_SHARD_COUNT, max_shard_count)) if allows_shards else 1)
-        ):
+        """Climb from the best of a coarse grid, one setting at a time.
+
+        With `min_server_count` servers, each holder still computes only one shard. What the job already
+        has needs no gain, so no recommendation is slower than its own settings, if the fleet can run those.
+        """
+        job, stage_counts = self.scaling.config, self._list_stage_counts(min_server_count)
+        own_levels = tuple(values.index(getattr(job, key)) for key, values in _APPROXIMATIONS.items())
+        max_levels = tuple(allows_approximations * (len(values) - 1) for values in _APPROXIMATIONS.values())
+
+        def get_max_shard_count(stage_count: int) -> int:
+            count = min(MAX_SHARD_COUNT, min_server_count // stage_count // job.computations_per_shard)
+            return 1 if self.scaling.shard_refusal else max(1, count)
+
+        def create_choice(stage_count: int, shard_count: int, levels: Sequence[int]) -> _Choice:
+            shard_count = min(shard_count, get_max_shard_count(stage_count))
+            precision, gradient, boundary, delay = map(min, levels, max_levels)
+            is_sharded = shard_count > 1
+            delay *= is_sharded and self.scaling.allows_update_delay
+            return _Choice(stage_count, shard_count, (precision, gradient * is_sharded, boundary, delay))
+
+        @functools.cache
+        def find_workload(choice: _Choice) -> Workload | None:
             # With one more holder for each shard, a crash costs only a change of the source.
             holder_count = max(
-                MIN_RECOMMENDED_HOLDER_COUNT, (config.computations_per_shard + 1) * shard_count
+                MIN_RECOMMENDED_HOLDER_COUNT, (job.computations_per_shard + 1) * choice.shard_count
             )
-            sharded = replace(
-                config,
-                data_parallel_size=shard_count,
-                holders_per_stage=min(holder_count, server_count // config.stage_count),
+            pairs = zip(_APPROXIMATIONS.items(), choice.levels, strict=True)
+            config = replace(
+                job,
+                stage_count=choice.stage_count,
+                data_parallel_size=choice.shard_count,
+                holders_per_stage=min(holder_count, server_count // choice.stage_count),
+                **{key: values[level] for (key, values), level in pairs},
             )
-            for level, candidate in _iterate_approximations(sharded):
-                if (allows_approximations or level == 0) and (workload := self.find_best_batch(candidate)):
-                    scored.append(
-                        (self._compute_rows_per_s(workload) / MIN_GAIN ** (shard_count + level), workload)
+            return self.find_best_batch(config)
+
+        def compute_score(choice: _Choice) -> float:
+            cost = max(0, choice.shard_count - job.max_shard_count)
+            cost += sum(max(0, level - own) for level, own in zip(choice.levels, own_levels, strict=True))
+            factor = MIN_GAIN ** (cost + abs(math.log2(choice.stage_count / job.stage_count)))
+            return self._compute_rows_per_s(workload) / factor if (workload := find_workload(choice)) else 0.0
+
+        def iterate_neighbors(choice: _Choice) -> Iterator[_Choice]:
+            yield choice
+            stage_count, shard_count, levels = choice
+            for other_count in stage_counts:
+                if stage_count / 1.5 <= other_count <= 1.5 * stage_count + 1:
+                    yield create_choice(other_count, shard_count, levels)
+            for other_count in range(max(1, shard_count - 4), shard_count + 5):
+                yield create_choice(stage_count, other_count, levels)
+            for index, max_level in enumerate(max_levels):
+                for level in range(max_level + 1):
+                    yield create_choice(
+                        stage_count, shard_count, (*levels[:index], level, *levels[index + 1 :])
                     )
-        return self.describe_workload(max(scored, key=lambda item: item[0])[1] if scored else None)
+
+        grid = [create_choice(job.stage_count, job.max_shard_count, own_levels)]
+        grid += [
+            create_choice(stage_count, shard_count, levels)
+            for stage_count in {
+                *stage_counts[:: -(-len(stage_counts) // 8)],
+                stage_counts[-1],
+                job.stage_count,
+            }
+            for shard_count in (1, 4, MAX_SHARD_COUNT)
+            for levels in (max_levels, (*max_levels[:-1], 0), own_levels)
+        ]
+        best = max(grid, key=compute_score)
+        while (neighbor := max(iterate_neighbors(best), key=compute_score)) != best:
+            best = neighbor
+        if (recommendation := self.describe_workload(workload := find_workload(best))) and workload:
+            if self._uses_auto_layout(workload.config):
+                recommendation.settings["data_parallel_size"] = "auto"
+            if split_points := self.scaling.splits[best.stage_count].split_points:
+                recommendation.settings["split_points"] = list(split_points)
+        return recommendation
 
     def describe_workload(self, workload: Workload | None) -> Recommendation | None:
         if workload is None:
             return None
         settings = {key: getattr(workload.config, key) for key in _RECOMMENDED_KEYS}
-        return Recommendation(
-            settings, workload.row_count, estimate_fleet(workload, self._link, self._period_s)
-        )
-
-
-def _iterate_approximations(config: JobConfig) -> Iterator[tuple[int, JobConfig]]:
-    """Yield each combination of precisions, with its distance from the exact one."""
-    for choices in itertools.product(*map(enumerate, _APPROXIMATIONS.values())):
-        levels, values = zip(*choices, strict=True)
-        yield sum(levels), replace(config, **dict(zip(_APPROXIMATIONS, values, strict=True)))
+        estimate = estimate_fleet(workload, self._link, self.period_s)
+        return Recommendation(settings, workload.row_count, estimate, self.predict_memory(workload))

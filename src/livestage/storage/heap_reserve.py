@@ -19,7 +19,9 @@ class _HeapStatistics(ctypes.Structure):
     """`struct mallinfo2`."""
 
     _fields_ = (
-        ("_first", ctypes.c_size_t * 7),
+        ("_first", ctypes.c_size_t * 4),
+        ("mapped_bytes", ctypes.c_size_t),
+        ("_middle", ctypes.c_size_t * 2),
         ("used_bytes", ctypes.c_size_t),
         ("_last", ctypes.c_size_t * 2),
     )
@@ -36,6 +38,11 @@ if _HAS_STATISTICS:
 def read_used_heap_bytes() -> int:
     """Without the large blocks that have their own mapping, and 0 if the C library does not tell."""
     return int(_LIBC.mallinfo2().used_bytes) if _HAS_STATISTICS else 0
+
+
+def read_allocated_bytes() -> int:
+    """With those blocks."""
+    return read_used_heap_bytes() + (int(_LIBC.mallinfo2().mapped_bytes) if _HAS_STATISTICS else 0)
 
 
 def reserve_heap(size: int) -> None:

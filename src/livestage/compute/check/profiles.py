@@ -5,7 +5,7 @@ from typing import Self
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livestage.protocol.job import GradientBits, JobManifest, MatmulPrecision
+from livestage.protocol.job import GradientBits, JobConfig, JobManifest, MatmulPrecision
 
 DURATION_FIELDS = ("forward_s", "backward_s", "update_s", "pieces_s", "sums_s")
 
@@ -64,6 +64,8 @@ class MicrobatchSample(Struct, frozen=True, kw_only=True):
     backward_s: float
     weight_gradient_s: float
     """For `SAMPLE_MICROBATCH_COUNT` such microbatches."""
+    memory_bytes: int = 0
+    """What its forward pass keeps for the backward pass."""
     tied_weight_bytes: int = 0
     tied_gradient_bytes: int = 0
     """These two are sent once for each shard."""
@@ -79,6 +81,8 @@ class StageScaling(Struct, frozen=True, kw_only=True):
     apply_s: float
     samples: dict[MatmulPrecision, list[MicrobatchSample]]
     """By increasing `row_count`. They lack the sizes that the model rejects."""
+    section_bytes: int = 0
+    """What `update_delay` adds to the state."""
 
 
 class CodecProfile(Struct, frozen=True, kw_only=True):
@@ -90,13 +94,25 @@ class CodecProfile(Struct, frozen=True, kw_only=True):
     """Per piece."""
 
 
-class JobScaling(Struct, frozen=True):
+class Split(Struct, frozen=True):
+    stages: list[StageScaling]
+    split_points: tuple[str, ...] = ()
+
+
+class JobScaling(Struct, frozen=True, kw_only=True):
     """The measurements from which the costs of other batch sizes and settings are predicted."""
 
-    stages: list[StageScaling]
+    config: JobConfig
+    row_count: int
+    batch_bytes: int
+    """These two are the example batch's."""
+    splits: dict[int, Split]
+    """By stage count."""
     codecs: dict[GradientBits, CodecProfile]
-    is_microbatch_count_fixed: bool
-    """Whether another count would change the model's result."""
+    is_microbatch_count_fixed: bool = False
+    """Whether another count than that of `config` would change the model's result."""
+    shard_refusal: str | None = None
+    allows_update_delay: bool = True
 
 
 class JobProfile(Struct, frozen=True):

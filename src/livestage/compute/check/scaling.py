@@ -1,87 +1,136 @@
-"""Measures how a job's costs change with the microbatch size, the precision and the gradient's encoding."""
+"""Measures how a job's costs change with the split, the microbatch size, the precision and the encoding."""
 
 import contextlib
 import functools
+import itertools
 import time
 import timeit
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import get_args
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from livestage.compute.check.job_trial import JobTrial
+from livestage.compute.check.blocks import BlockPlan, plan_blocks
 from livestage.compute.check.profiles import (
     SAMPLE_MICROBATCH_COUNT,
     CodecProfile,
-    JobProfile,
     JobScaling,
     MicrobatchSample,
+    Split,
     StageScaling,
 )
-from livestage.compute.check.splitting import find_microbatch_effect
-from livestage.compute.check.trial import ExampleStep, free_stage, report_model_errors, run_stage_passes
+from livestage.compute.check.trial import (
+    ExampleStep,
+    complete_gradients,
+    free_stage,
+    report_model_errors,
+    run_stage_passes,
+)
+from livestage.compute.delay.limits import check_pass_effects, check_stage
+from livestage.compute.delay.sections import count_section_bytes
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.step.gradient_codec import GradientCodec
+from livestage.compute.step.shard_limits import check_loss_weight_known
 from livestage.compute.tensors import decode_arguments
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import GradientBits, JobConfig, MatmulPrecision
+from livestage.protocol.job import COMPUTE_VERSION, GradientBits, JobConfig, MatmulPrecision
 from livestage.protocol.records import Reduction
+from livestage.storage.heap_reserve import read_allocated_bytes
 
 _CODEC_ELEMENT_COUNT = 1 << 21
 _CODEC_PIECE_COUNT = 4
 _MIN_LARGEST_ROW_COUNT = 4
+_ADDITIVE_FIELDS = ("forward_s", "backward_s", "weight_gradient_s", "memory_bytes")
+
+ProgressCallback = Callable[[int, int], None]
+"""Gets the number of timed blocks, and their total."""
 
 
-def find_shard_refusal(profile: JobProfile) -> str | None:
-    """Return why the model cannot have several shards, or `None`."""
-    config = profile.manifest.config
-    if not config.is_sharded:
-        try:
-            JobTrial(replace(config, data_parallel_size=2), config.microbatch_count).run_stages(
-                lambda _: None
-            )
-        except InvalidInputError as error:
-            return str(error)
-    return None
+class _RejectedRowsError(InvalidInputError):
+    pass
 
 
-def measure_scaling(profile: JobProfile, on_progress: Callable[[], None] = lambda: None) -> JobScaling:
-    """Holds one stage in memory at a time, and calls `on_progress` for each."""
-    config = replace(profile.manifest.config, data_parallel_size=1, boundary_bits=32, update_delay=0)
-    payloads: dict[ExampleStep, list[Buffer]] = {
-        example: [b""] * example.spec.microbatch_count for example in _create_examples(config, profile)
-    }
-    stages = []
-    for stage in range(config.stage_count):
-        with report_model_errors(f"stage {stage}"):
-            stages.append(_measure_stage(config, stage, payloads))
-        on_progress()
-    codecs = {bits: _measure_codec(bits) for bits in get_args(GradientBits)}
-    return JobScaling(stages, codecs, _is_microbatch_count_fixed(config, profile))
-
-
-def _is_microbatch_count_fixed(config: JobConfig, profile: JobProfile) -> bool:
-    if profile.microbatch_count > 1:
-        return profile.microbatch_effect is not None
+def measure_scaling(job: JobConfig, on_progress: ProgressCallback = lambda *_: None) -> JobScaling:
+    """Time each distinct block once, with one in memory at a time. This is no test of the model."""
+    model = construct_model(job)
+    with report_model_errors("create_example_batch"):
+        example = ExampleStep.create(model.create_example_batch(), job.microbatch_count)
+    plan = plan_blocks(
+        replace(
+            job,
+            build_version=UNSET,  # That halves the builds of a module, and changes only its initial values.
+            data_parallel_size=1,
+            boundary_bits=32,
+            update_delay=0,
+            initial_snapshot=None,
+            training_mode=job.training_mode is not False,
+            fused_recurrence=job.fused_recurrence is not False,
+            compute_version=COMPUTE_VERSION,
+        )
+    )
+    trial = _BlockTrial(plan, example)
     try:
-        (trial := JobTrial(config, 2)).run_stages(lambda _: None)
-        example = ExampleStep.create(trial.model.create_example_batch(), 2)
-        with report_model_errors("the example batch in two microbatches"):
-            return find_microbatch_effect(config, example.resize(max(2, profile.row_count), 2)) is not None
-    except InvalidInputError:
-        return True
+        measured = trial.measure_blocks(on_progress)
+    except _RejectedRowsError:  # As in `build_manifest`, the model may need one microbatch.
+        job, example = replace(job, microbatch_count=1), example.resize(example.spec.row_count, 1)
+        measured = (trial := _BlockTrial(plan, example)).measure_blocks(on_progress)
+        trial.has_microbatch_effect = True
+    blocks = [measured[stage] for stage in plan.stages]
+    costs = [(block.state_bytes, block.samples[job.matmul_precision][0].forward_s) for block in blocks]
+    splits = {
+        count: Split(
+            [_join_blocks(blocks[start:end]) for start, end in itertools.pairwise([0, *starts, len(blocks)])],
+            tuple(plan.start_names[start - 1] for start in starts) if plan.start_names else (),
+        )
+        for count, starts in plan.list_splits(costs).items()
+    }
+    return JobScaling(
+        config=job,
+        row_count=example.spec.row_count,
+        batch_bytes=len(example.batch),
+        splits=splits,
+        codecs={bits: _measure_codec(bits) for bits in get_args(GradientBits)},
+        is_microbatch_count_fixed=trial.has_microbatch_effect or model.allows_microbatch_effects,
+        shard_refusal=trial.shard_refusal,
+        allows_update_delay=trial.allows_update_delay,
+    )
 
 
-def _create_examples(config: JobConfig, profile: JobProfile) -> list[ExampleStep]:
+def _join_blocks(blocks: Sequence[StageScaling]) -> StageScaling:
+    """A later block has no size that an earlier one has rejected."""
+    samples: dict[MatmulPrecision, list[MicrobatchSample]] = {}
+    for precision, last_samples in blocks[-1].samples.items():
+        for last in last_samples:
+            parts = [
+                item
+                for block in blocks
+                for item in block.samples[precision]
+                if item.row_count == last.row_count
+            ]
+            samples.setdefault(precision, []).append(
+                replace(
+                    last,
+                    gradient_bytes=parts[0].gradient_bytes,
+                    tied_gradient_bytes=parts[0].tied_gradient_bytes,
+                    **{name: sum(getattr(part, name) for part in parts) for name in _ADDITIVE_FIELDS},
+                )
+            )
+    names = ("state_bytes", "parameter_count", "apply_s", "section_bytes")
+    return StageScaling(
+        samples=samples, **{name: sum(getattr(item, name) for item in blocks) for name in names}
+    )
+
+
+def _create_examples(config: JobConfig, example: ExampleStep) -> list[ExampleStep]:
     """Vary the rows of a microbatch up to eight times the job's, within the example batch's memory."""
-    example = ExampleStep.create(construct_model(config).create_example_batch(), 1)
-    count = min(SAMPLE_MICROBATCH_COUNT, profile.microbatch_count)
-    own_row_count = profile.row_count // profile.microbatch_count
-    largest = max(_MIN_LARGEST_ROW_COUNT, min(8 * own_row_count, profile.row_count // count))
+    count = min(SAMPLE_MICROBATCH_COUNT, example.spec.microbatch_count)
+    own_row_count = example.spec.row_count // example.spec.microbatch_count
+    largest = max(_MIN_LARGEST_ROW_COUNT, min(8 * own_row_count, example.spec.row_count // count))
     examples = []
-    for row_count in sorted({max(1, largest // 16), largest // 4, largest // 2, largest, own_row_count}):
+    for row_count in sorted({max(1, largest // 16), largest // 4, largest, own_row_count}):
         with contextlib.suppress(InvalidInputError):  # The batch would exceed its size limit.
             resized = example.resize(count * row_count, count)
             examples += [
@@ -91,51 +140,96 @@ def _create_examples(config: JobConfig, profile: JobProfile) -> list[ExampleStep
     return examples
 
 
-def _measure_stage(config: JobConfig, stage: int, payloads: dict[ExampleStep, list[Buffer]]) -> StageScaling:
-    """Replace each example's `payloads` with the stage's outputs, or remove it if the model rejects it."""
-    executor = TorchStageExecutor(config, stage, expects_pins=False)
-    executor.prepare()
-    executor.initialize()
-    samples: dict[MatmulPrecision, list[MicrobatchSample]] = {}
-    apply_durations_s = []
-    for example, inputs in list(payloads.items()):
-        precision = example.spec.full_plan.matmul_precision
-        try:
-            sample, payloads[example] = _measure_sample(executor, example, inputs)
-            if precision == config.matmul_precision:
-                apply_durations_s.append(timeit.timeit(lambda: executor.apply(Reduction()), number=1))
-            samples.setdefault(precision, []).append(sample)
-        except Exception:  # Batch normalization, for example, rejects one row.
-            del payloads[example]
-        executor.abort_step()
-    if not apply_durations_s:
-        raise InvalidInputError(
-            "the model rejects every row count but the example batch's, so none is measured"
+class _BlockTrial:
+    def __init__(self, plan: BlockPlan, example: ExampleStep) -> None:
+        self.has_microbatch_effect = False
+        self.shard_refusal: str | None = None
+        self.allows_update_delay = True
+        self._plan = plan
+        self._payloads: dict[ExampleStep, list[Buffer]] = {
+            item: [b""] * item.spec.microbatch_count for item in _create_examples(plan.config, example)
+        }
+        """The outputs of the last timed block. An example that the model rejects is removed."""
+        self._sharded_config = replace(plan.config, data_parallel_size=2)
+        self._sharded_example = example.resize(2, 2).apply_config(self._sharded_config)
+        self._sharded_payloads: list[Buffer] = [b""] * 2
+
+    def measure_blocks(self, on_progress: ProgressCallback) -> dict[int, StageScaling]:
+        stages, measured = sorted(set(self._plan.stages)), {}
+        for index, stage in enumerate(stages):
+            on_progress(index, len(stages))
+            with report_model_errors(f"block {self._plan.stages.index(stage)}"):
+                measured[stage] = self._measure_block(stage)
+            if not measured[stage].samples.get(self._plan.config.matmul_precision):
+                raise _RejectedRowsError(
+                    "the model rejects every row count but the example batch's, so none is measured"
+                )
+        on_progress(len(stages), len(stages))
+        return measured
+
+    def _measure_block(self, stage: int) -> StageScaling:
+        config, model = self._plan.config, self._plan.create_model()
+        executor = TorchStageExecutor(config, stage, model, expects_pins=False)
+        executor.prepare()
+        executor.initialize()
+        state = executor.built.state
+        samples: dict[MatmulPrecision, list[MicrobatchSample]] = {}
+        apply_durations_s: list[float] = []
+        for example, inputs in list(self._payloads.items()):
+            try:
+                sample, self._payloads[example] = _measure_sample(executor, example, inputs)
+                self.has_microbatch_effect |= bool(state.find_changed_buffers())
+                if len(apply_durations_s) < 3:  # Only the third update writes to memory that is faulted in.
+                    apply_durations_s.append(timeit.timeit(lambda: executor.apply(Reduction()), number=1))
+                samples.setdefault(example.spec.full_plan.matmul_precision, []).append(sample)
+            except Exception:  # Batch normalization, for example, rejects one row.
+                del self._payloads[example]
+            executor.abort_step()
+        self._try_shards(executor)
+        scaling = StageScaling(
+            state_bytes=executor.capture().descriptor.size,
+            parameter_count=sum(item.numel() for item in executor.built.gradients.trainable_parameters),
+            apply_s=min(apply_durations_s, default=0.0),
+            samples=samples,
+            section_bytes=count_section_bytes(state) if self.allows_update_delay else 0,
         )
-    parameter_count = sum(parameter.numel() for parameter in executor.built.gradients.trainable_parameters)
-    state_bytes = executor.capture().descriptor.size
-    free_stage(executor)
-    return StageScaling(
-        state_bytes=state_bytes,
-        parameter_count=parameter_count,
-        apply_s=min(apply_durations_s),
-        samples=samples,
-    )
+        del state
+        free_stage(executor)
+        return scaling
+
+    def _try_shards(self, executor: TorchStageExecutor) -> None:
+        built = executor.built
+        try:
+            if self.shard_refusal is None:
+                check_loss_weight_known(built.model)
+                run = run_stage_passes(executor, self._sharded_example, self._sharded_payloads)
+                self._sharded_payloads = run.outputs
+                complete_gradients(executor, run)
+                try:
+                    check_stage(self._sharded_config, built.state, built.model, executor.module)
+                    check_pass_effects(built.state)
+                except InvalidInputError:
+                    self.allows_update_delay = False
+        except Exception as error:
+            self.shard_refusal, self.allows_update_delay = str(error), False
+        executor.abort_step()
 
 
 def _measure_sample(
     executor: TorchStageExecutor, example: ExampleStep, inputs: list[Buffer]
 ) -> tuple[MicrobatchSample, list[Buffer]]:
-    """Take the shortest times of two runs, since the first faults in memory. The second is left unapplied."""
-    runs, weight_gradient_durations_s = [], []
-    for _ in range(2):
-        executor.abort_step()
-        runs.append(run_stage_passes(executor, example, inputs))
-        start_time = time.perf_counter()
-        executor.finish_backward()
-        weight_gradient_durations_s.append(time.perf_counter() - start_time)
+    """The first microbatch also faults in memory, so the shortest times count. The step is left unapplied."""
+    executor.begin_step(example.spec, example.batch)
+    start_bytes = read_allocated_bytes()
+    output_bytes = _count_tied_bytes(executor.forward(0, inputs[0]))
+    memory_bytes = max(0, read_allocated_bytes() - start_bytes - output_bytes - _count_tied_bytes(inputs[0]))
+    executor.abort_step()
+    run = run_stage_passes(executor, example, inputs)
+    start_time = time.perf_counter()
+    executor.finish_backward()
+    weight_gradient_s = time.perf_counter() - start_time
     count = example.spec.microbatch_count
-    activation, gradient = runs[0].outputs[0], runs[0].gradients[-1]
+    activation, gradient = run.outputs[0], run.gradients[-1]
     tied_weight_bytes, tied_gradient_bytes = map(_count_tied_bytes, (activation, gradient))
     sample = MicrobatchSample(
         row_count=example.spec.row_count // count,
@@ -143,11 +237,12 @@ def _measure_sample(
         gradient_bytes=len(gradient) - tied_gradient_bytes,
         tied_weight_bytes=tied_weight_bytes,
         tied_gradient_bytes=tied_gradient_bytes,
-        forward_s=min(min(run.forward_durations_s) for run in runs),
-        backward_s=min(min(run.backward_durations_s) for run in runs),
-        weight_gradient_s=min(weight_gradient_durations_s) * SAMPLE_MICROBATCH_COUNT / count,
+        forward_s=min(run.forward_durations_s),
+        backward_s=min(run.backward_durations_s),
+        weight_gradient_s=weight_gradient_s * SAMPLE_MICROBATCH_COUNT / count,
+        memory_bytes=memory_bytes,
     )
-    return sample, runs[0].outputs
+    return sample, run.outputs
 
 
 def _count_tied_bytes(payload: Buffer) -> int:

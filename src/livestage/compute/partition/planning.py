@@ -5,7 +5,7 @@ import contextlib
 import difflib
 import itertools
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,7 @@ from livestage.compute.check.trial import report_model_errors
 from livestage.compute.executor import construct_model
 from livestage.compute.guards.generators import seed_generators
 from livestage.compute.guards.global_flags import read_flags, use_flags
-from livestage.compute.model import ModuleModel, isolate_from_host
+from livestage.compute.model import ModuleModel, PipelineModel, isolate_from_host
 from livestage.compute.partition.building import build_partial_module
 from livestage.compute.partition.forward_run import call_module
 from livestage.compute.partition.stage import list_prefixes
@@ -49,9 +49,9 @@ class _LargeScalarDraws(TorchFunctionMode):
         return result.fill_(0.999) if func is torch.rand and result.numel() == 1 else result
 
 
-def resolve_stage_layers(config: JobConfig) -> JobConfig:
+def resolve_stage_layers(config: JobConfig, model: PipelineModel | None = None) -> JobConfig:
     """Return `config` with `stage_layers`, if its model is a `ModuleModel`."""
-    model = construct_model(config)
+    model = model or construct_model(config)
     if not isinstance(model, ModuleModel):
         if config.split_points is not UNSET or config.stage_layers is not UNSET:
             raise InvalidInputError(
@@ -76,6 +76,24 @@ def resolve_stage_layers(config: JobConfig) -> JobConfig:
                 lambda: _create_trace(model, config).root, lambda: _create_inputs(model), stage_layers
             )
     return replace(config, stage_layers=stage_layers)
+
+
+def find_block_starts(model: PipelineModel, config: JobConfig, block_paths: Container[str]) -> list[str]:
+    """Return the split points that give each of these submodules a stage of its own."""
+    assert isinstance(model, ModuleModel)
+    with MODEL_CODE_LOCK, seed_generators(0), isolate_from_host(config.model, 0), use_flags(read_flags()):
+        trace = _record_trace(model, config)
+    paths = {module: path for path, module in trace.root.named_modules()}
+    starts: dict[int, str] = {}
+    is_after_block = False
+    for module, position in trace.call_positions.items():
+        path = paths[module]
+        is_block = path in block_paths
+        if is_block or not any(prefix in block_paths for prefix in list_prefixes(path)):
+            if (is_block or is_after_block) and 0 < position < len(trace.uses):
+                starts[position] = path
+            is_after_block = is_block
+    return list(starts.values())
 
 
 def _build_without_parameters(model: ModuleModel, config: JobConfig) -> nn.Module:
