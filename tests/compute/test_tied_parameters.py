@@ -104,6 +104,11 @@ def test_check_counts_the_tied_bytes_in_both_directions():
     assert size < tied.gradient_bytes - untied.gradient_bytes < 2 * size
 
 
+def test_check_sends_the_tied_weights_to_each_shard_of_an_uneven_layout():
+    job = replace(create_job(), data_parallel_size="auto", holders_per_stage=4, microbatch_count=4)
+    assert all(stage.sum_bytes for stage in profile_job(job).stages[:2])
+
+
 def test_export_has_one_optimizer_state_and_its_successor_keeps_the_split(tmp_path):
     pipeline = start_pipeline(create_job(split_points=("blocks.1", "head")))
     pipeline.run_step(BATCHES[0])
