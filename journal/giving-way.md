@@ -47,7 +47,8 @@ journal, which a step record and so a vote needs. The effect on a competitor's I
 
 The lead of the drain could come from a worker's measured link and its own stage. But servers that share the hours would then start at different times,
 and the later ones would be chosen to replace the earlier ones. So it depends only on the job and the settings. 40 copies of 1.5 GB through one shared
-1 Gbps link take 480 s, and 720 s with the usual factor for catching up. That equals six copies at 100 Mbps.
+1 Gbps link take 480 s, and 720 s with the usual factor for catching up. That equals six copies at 100 Mbps. In the simulator, 40 of 120 servers shared the hours, and were all the
+holders of 8 of 16 stages. With copies of 12 s and a lead of 132 s, all were released with 115 s left. No shared link was simulated.
 
 A stage with enough other holders would never have been refilled: the leader took every drain that a worker requested for a restart, and waited until the worker had been
 silent for a while, which a live worker never is. A Kubernetes cordon had the same fault. A heartbeat now says whether the drain lasts.
