@@ -47,7 +47,7 @@ One queued call leaves the executor idle while the event loop sends the next. On
 
 So a holder queues two if it is busy for over 70% of the period. That wins with the reference job's short calls, and loses 4% with calls of 28 ms. Without
 that millisecond it loses 7%, so the command above now prints 1.91. An executor that picks the most urgent of its queued calls would get both, at most 6%. It is not built:
-replies out of order would keep the watchdog from telling which step hangs.
+replies out of order would keep the watchdog from telling which step hangs. [Preemption](step-latency.md) later got both with replies in order, and replaced this rule.
 
 On 240 uneven servers (`--speeds fitted --tokens 8192 --microbatches 128 --steps 8`, four equal shards), the slowest stage limits the gain. Three seeds gave
 3.52, 3.10 and 3.49 s without the delay, and 3.20, 2.52 and 3.11 s with it. Holders then replaced gradient sources 14 to 31 times a step, instead of 2 to 5.
@@ -86,7 +86,7 @@ Seconds from the crash of nine of a stage's ten holders to the next commit, at 8
 
 Most of the gain is from [starting the copy at once](bugs/copy-waits-for-lagging-survivor.md). Not waiting for absent holders' sums, and polling at once for a committed shard's streams, added at most 0.3 s with the delay.
 
-The last row misses P4's 30 s. The survivor needs 12 s for each of three steps. The first learner has the state after 15 s, and could take over only the second. A commit needs two
+The last row missed P4's 30 s, until [two learners copied together](lone-survivor.md). The survivor needs 12 s for each of three steps. The first learner has the state after 15 s, and could take over only the second. A commit needs two
 computations of the third, and a second copy over the survivor's link ends at 29 s. A holder lacks two steps only if their sums did not reach it, since applying them takes a tenth of a period.
 
 ## Disk writes

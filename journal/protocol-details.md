@@ -156,6 +156,7 @@ records up to that step, and runs all shards of the later steps from the logged 
 1. The [reconciler](reconciler.md) makes a spare a learner, at most one every 0.4 s in a stage with three or more live holders.
    As many learners copy at once as the stage has holders. A deferred one keeps its chunks, and also its pin if it has half of them or the head stands still.
    The learner asks holders to pin their verified version: the last three of five or more, and all if those do not answer.
+   With shards, it first asks all holders for a pin that costs them no write. Until it has a quarter, it switches to a version with more sources.
 2. It checks the pinned chunk digests against the commit record and pulls the chunks that it lacks, from
    all sources with that version, into memory and onto its disk. The copy resumes after a dropped link, a
    restart or a dead source.
@@ -171,7 +172,7 @@ A learner has one progress clock. After half its timeout, up to 64 workers dial 
 After the timeout, 10 s or 2 s while commits wait, the stage gets another learner. After 60 s the learner is removed. If a stage's only holder
 falls silent during a copy, its link is taken to be saturated for 10 s: it starts no step, and the copy gets the longer timeout.
 
-A copy reads from the holders outside the leading replicas where it can. So does an export, which pins two holders a stage. The
+Without shards, a copy reads from the holders outside the leading replicas where it can. So does an export, which pins two holders a stage. The
 receiver bounds the bytes in flight by the queueing delay that it measures.
 A checkpoint is written at no more than 250 MB/s while the executor is busy.
 
@@ -213,7 +214,7 @@ and a record leaves the metadata store only when a majority has it on disk.
 
 Every coordinator also keeps a copy of the metadata store on its disk. A transaction *takes effect* when the store has
 applied it, a majority of the copies has it, and either the remaining coordinators have it too or a worker has stored its
-witness. Only then is it acknowledged or shown in a view. Every worker gets a new witness each second, and reports it to
+witness. Only then is it acknowledged or shown in a view. Every worker gets a new witness each second, or up to every 10 s in a fleet of over 100, and reports it to
 all coordinators. A coordinator that has started neither counts nor answers until it has heard the workers and has all that
 anyone witnessed. A candidate writes its copy with its term, which also rebuilds a store that was lost or rolled back.
 

@@ -88,6 +88,10 @@ INDEPENDENT_FUNCTIONS = {
     "distribution": lambda layer, values: torch.distributions.Normal(values, 2.0).log_prob(values / 2),
     "padding": lambda layer, values: functional.pad(values, (0, 0, 1, 0))[:, :-1].cumsum(1).roll(1, 1),
     "classes": lambda layer, values: values * functional.one_hot(values.argmax(2), WIDTH),
+    "functorch": lambda layer, values: torch.func.vjp(torch.sin, values)[1](values)[0],
+    "inner_gradient": lambda layer, values: torch.autograd.grad(
+        values.sin(), values, values, create_graph=True
+    )[0],
     "flattened": lambda layer, values: torch.cat([values.flatten(0, 1)] * 2, 1)[:, :WIDTH].view_as(values),
 }
 COMBINING_FUNCTIONS = {
@@ -301,11 +305,13 @@ def test_independent_rows_of_another_input_halt_at_no_length(tmp_path, model, na
 
 
 class SizedModel(FunctionModel):
-    """The middle layer has `min_length` features, and can combine the rows of a large microbatch."""
+    """The middle layer has `min_length` features, and can combine the rows of some microbatches."""
 
     class Layer(nn.Linear):
         def forward(self, values):
-            return super().forward(values - values.mean(0) if len(values) > 32 else values)
+            return super().forward(
+                values - values.mean(0) if len(values) > 32 or len(values) == 6 else values
+            )
 
     class CovarianceLayer(nn.Linear):
         def forward(self, values):
@@ -327,19 +333,33 @@ def test_no_width_hides_a_product_over_the_rows(width):
     assert build_manifest(create_job(SizedModel, name="covariance", min_length=width)).microbatch_count == 1
 
 
-def test_branch_on_a_larger_row_count_halts():
+@pytest.mark.parametrize(
+    ("row_count", "message"),
+    [(36, f"mean .*{LINE} combines"), (6, f".*{LINE} runs on a microbatch but not on 7")],
+)
+def test_branch_on_a_new_row_count_halts(row_count, message):
     pipeline = start_pipeline(create_job(SizedModel, min_length=WIDTH))
     pipeline.run_step(create_batch())
-    with pytest.raises(InvalidInputError, match=f"rule 'rows': mean .*{LINE}"):
-        pipeline.run_step({name: np.concatenate([item] * 9) for name, item in create_batch().items()})
+    with pytest.raises(InvalidInputError, match=f"rule 'rows': {message}"):
+        pipeline.run_step(
+            {name: item[np.arange(4 * row_count) % ROW_COUNT] for name, item in create_batch().items()}
+        )
 
 
 class HugeModel(FunctionModel):
-    """It has 7 GB of weights."""
+    """It has 7 GB of weights, and autograd would keep 0.7 GB of masks."""
+
+    class Mask(nn.Module):
+        def forward(self, values):
+            for _ in range(15):
+                values = values * torch.ones(values.shape[1:])
+            return values
 
     def build_stage(self, stage, stage_count):
         widths = [WIDTH if stage == 0 else 1 << 13, *[1 << 13] * 9]
-        return nn.Sequential(*itertools.starmap(nn.Linear, itertools.pairwise(widths)))
+        return nn.Sequential(
+            *itertools.starmap(nn.Linear, itertools.pairwise(widths)), nn.Dropout(), self.Mask()
+        )
 
 
 def test_audit_needs_no_memory_for_the_weights():

@@ -24,7 +24,7 @@ from livestage.coordinator.log.local_log import LocalLog, LogContents, open_log
 from livestage.coordinator.revocations import Revocations
 from livestage.coordinator.schema import Leadership, StoredState
 from livestage.protocol import messages, replication
-from livestage.protocol.environment import FileSystem
+from livestage.protocol.environment import DisplacedHeartbeat, FileSystem
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.metadata import MetadataStore, TransactionResult
@@ -255,7 +255,7 @@ class Node:
             head=state.head,
             tail=state.tail,
             worker_count=self.peers.count_workers(),
-            has_enough_workers=self.peers.count_workers() >= QUORUM_SIZE * self._context.job.stage_count,
+            has_enough_workers=self.peers.count_workers() >= QUORUM_SIZE * self.copy.count_stages(),
             is_blocked=is_blocked,
             has_conflict=is_blocked or bool(self.witnesses.get_unverifiable_reports()),
             problem=self.find_history_problem(),
@@ -466,6 +466,8 @@ class Node:
                 self.term_confirmer.handle_confirmation(sender, message)
             case messages.ReportRevocations():
                 self.revocations.handle_report(sender, message.revocations)
+            case DisplacedHeartbeat() if self.leader is not None:
+                self.leader.fleet.handle_duplicate(sender, message.address)
             case messages.Vote() if self.leader is not None:
                 self.leader.handle_vote(sender, message)
             case messages.CommitRequest() if self.has_caught_up and not self.has_other_history:
@@ -478,6 +480,10 @@ class Node:
         verdict = self.witnesses.handle_report(sender, witness)
         if verdict is Verdict.VALID:
             self.peers.record_worker(sender)
+            if heartbeat.disk_stage is None:
+                self._context.stateless_workers.add(sender)
+            else:
+                self._context.stateless_workers.discard(sender)
             self.witnesses.record_writes(
                 sender, heartbeat.failed_witness_position, heartbeat.pending_witness_position
             )
@@ -527,6 +533,7 @@ class Node:
             self._local_log.replica,
             self._handle_stored,
             self.election.step_down,
+            self.election.release_term if self._context.peer_names else self.election.step_down,
         )
         self.leader.start()
         self._on_elected()

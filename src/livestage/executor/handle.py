@@ -5,7 +5,7 @@ import select
 import signal
 import time
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import msgspec
@@ -159,6 +159,7 @@ class ExecutorProcess:
     def __init__(self, template: ExecutorTemplate, stage: int, is_replaying: bool = False) -> None:
         """With `is_replaying`, every step is a committed one, so the fingerprint may differ."""
         self.ipc_s = 0.0
+        self._template = template
         self._decoder = msgspec.msgpack.Decoder(Reply)
         self._request_id = 0
         self._image: StateImage | None = None
@@ -223,19 +224,23 @@ class ExecutorProcess:
 
     def send_request(
         self, method: Method, payloads: Sequence[Buffer], descriptors: tuple[int, ...] = (), **arguments: Any
-    ) -> None:
-        """At most `SLOT_COUNT` requests may be without a reply."""
+    ) -> int:
+        """Return the request's slot. At most `SLOT_COUNT` requests may be without a reply."""
         released_ids = [image_id for image_id, memory in self._shared_images.items() if memory() is None]
         for image_id in released_ids:
             del self._shared_images[image_id]
         external_count = max(0, len(SharedMemory.instances) - len(self._pooled_images))
-        sizes = tuple(map(len, payloads))
+        sizes, core_count = tuple(map(len, payloads)), self._template.core_count
         request = Request(
-            method, self._request_id, released_ids, external_count, piece_sizes=sizes, **arguments
+            method, self._request_id, released_ids, external_count, core_count, piece_sizes=sizes, **arguments
         )
         self._request_id += 1
         self._channel.send(self._free_slots[-1], msgspec.msgpack.encode(request), payloads, descriptors)
-        self._free_slots.pop()
+        return self._free_slots.pop()
+
+    def set_preempted_slots(self, slots: Iterable[int]) -> None:
+        """The executor skips their requests unless it has started them. Remove a slot after its reply."""
+        self._channel.set_preempted_slots(slots)
 
     def receive_early_reply(self) -> Reply | None:
         """Receive the reply to the oldest `send_request`, which the next `call_method` returns at once.

@@ -55,6 +55,7 @@ class Request(Struct, frozen=True, array_like=True):
     """The images that the worker no longer references."""
     external_image_count: int
     """The worker's images outside this executor's pool."""
+    core_count: int
     index: int = 0
     spec: ReleaseSpec | None = None
     total: Reduction | None = None
@@ -80,3 +81,5 @@ class Reply(Struct, frozen=True, array_like=True):
     start_time: float = 0.0
     end_time: float = 0.0
     """With `start_time`, when the executor ran the call, on the monotonic clock."""
+    is_preempted: bool = False
+    """The call did not run."""

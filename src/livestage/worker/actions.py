@@ -39,6 +39,11 @@ class ComputeTask(Task):
     lane = Lane.COMPUTE
     selection: tuple[int, int | None] | None = None
     """The arguments of the `select_shard` that precedes `run`, if several steps or shards can be open."""
+    is_preempted = False
+    """Set by the protocol thread. Unless the task has started, it is skipped with the result `PREEMPTED`.
+
+    If one is skipped, so is every later one that was preempted in the same event.
+    """
 
     @abc.abstractmethod
     def run(self, executor: StageExecutor) -> object: ...
@@ -72,6 +77,9 @@ class MessageReceived(NamedTuple):
     message: Message
 
 
+PREEMPTED = object()
+
+
 class TaskFinished(NamedTuple):
     task: Task
     result: Any
@@ -81,6 +89,10 @@ class TaskFinished(NamedTuple):
 
 class TimerFired(NamedTuple):
     callback: Callable[[], None]
+
+
+SIGNAL_REASON = "signal"
+"""Only a drain with this reason ends the process."""
 
 
 class DrainRequested(NamedTuple):

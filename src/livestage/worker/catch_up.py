@@ -23,10 +23,11 @@ from livestage.transfer.window import RateMeter, ReadPriority
 from livestage.worker.actions import DeleteFiles
 from livestage.worker.commit_cache import CommitCache
 from livestage.worker.context import StageContext
+from livestage.worker.copy_relay import list_relays
 from livestage.worker.record_store import get_retained_bytes
 from livestage.worker.report import FileKind
 from livestage.worker.routing import list_replicas
-from livestage.worker.state_copy import CopyPhase, StateCopy
+from livestage.worker.state_copy import CopyPhase, StateCopy, is_sharded
 
 MAX_COPY_COUNT = 2
 """Copies that end without the worker reaching the head. One can be due to a fault that has since ended."""
@@ -102,7 +103,7 @@ class CatchUp:
 
     def handle_view(self, view: View, is_new_assignment: bool) -> None:
         """Copies leave the leading holders alone, as long as each learner still has a source."""
-        holders = list_replicas(view.members)
+        holders = [] if is_sharded(view) else list_replicas(view.members)
         learner_count = sum(peer.is_responsive and not peer.is_holder for peer in view.members)
         reserved_count = min(QUORUM_SIZE, len(holders) - learner_count) if len(holders) > QUORUM_SIZE else 0
         self._reader.reserved_sources = holders[: max(0, reserved_count)]
@@ -263,8 +264,11 @@ class CatchUp:
 
     def _use_offers(self, copy: StateCopy, view: View, own: OwnState, commits: CommitCache) -> None:
         for sender, offer in list(self._offers.items()):
-            if not copy.accepts_offers or (view.is_copy_deferred and copy.get_remaining_bytes()):
+            if not copy.accepts_offers:
                 return
+            is_relayed = sender in list_relays(view) and copy.version in (NO_VERSION, offer.version)
+            if view.is_copy_deferred and copy.get_remaining_bytes() and not is_relayed:
+                continue
             if offer.version <= own.version:
                 del self._offers[sender]
             elif (digest := commits.fetch_state_digest(view, offer.version)) is not None:

@@ -17,6 +17,7 @@ from livestage.storage.witness_file import read_witness
 from livestage.storage.worker_disk import open_worker_disk
 from livestage.worker import actions
 from livestage.worker.actions import Action, ComputeTask, DiskTask, Event, StopExecutor, Task, TaskFinished
+from livestage.worker.drain_schedule import DrainSchedule
 from livestage.worker.inference_server import INFERENCE_MESSAGE_TYPES, InferenceServer
 from livestage.worker.machine import WorkerMachine
 from livestage.worker.trace_recorder import TraceRecorder
@@ -57,9 +58,8 @@ class Worker:
         self._executor: SupervisedExecutor | None = None
         self._queue_task = queue_task
         self._trace = TraceRecorder()
-        self._inference = InferenceServer(
-            environment, self.machine, installations, manifest.config.stage_count, self.handle_event
-        )
+        self._schedule = DrainSchedule(config, manifest)
+        self._inference = InferenceServer(environment, self.machine, installations, self.handle_event)
 
     @property
     def is_released(self) -> bool:
@@ -67,8 +67,8 @@ class Worker:
 
     @property
     def should_exit(self) -> bool:
-        """Whether a drain has ended. Its deadline wins even if no coordinator is reachable."""
-        deadline = self.machine.drain_deadline
+        """Whether a signal's drain has ended. Its deadline wins even if no coordinator is reachable."""
+        deadline = self.machine.exit_deadline
         return deadline is not None and (self.is_released or self._environment.get_time() >= deadline)
 
     def start(self, uptime_s: float = 0.0) -> None:
@@ -82,7 +82,11 @@ class Worker:
         self._perform_actions(self.machine.start(disk_stage, damage, witness, revocations, start_time))
         self._handle_tick()
 
-    def start_drain(self, timeout_s: float, reason: str = "signal") -> None:
+    def set_config(self, config: WorkerConfig) -> None:
+        self._schedule.set_config(config)
+        self.machine.set_config(config)
+
+    def start_drain(self, timeout_s: float, reason: str = actions.SIGNAL_REASON) -> None:
         self.handle_event(actions.DrainRequested(reason, timeout_s))
 
     def withdraw_drain(self, reason: str) -> None:
@@ -108,7 +112,10 @@ class Worker:
         self._trace.clear_cause()
 
     def _handle_tick(self) -> None:
-        self._environment.call_later(TIMEOUTS.tick_s, self._handle_tick)
+        environment = self._environment
+        environment.call_later(TIMEOUTS.tick_s, self._handle_tick)
+        if request := self._schedule.find_request(environment.get_time(), environment.get_unix_time()):
+            self.handle_event(request)
         self.handle_event(actions.Ticked())
         self._inference.handle_tick()
 
@@ -154,13 +161,14 @@ class Worker:
         environment = self._environment
         trace_event = self._trace.create_task_event(task, environment.get_time())
         run_task = partial(_run_compute_task, task, executor, trace_event, environment.get_time)
-        callbacks = partial(self._handle_result, trace_event), partial(self._handle_error, task)
+        callbacks = partial(self._handle_result, task, trace_event), partial(self._handle_error, task)
         if self._queue_task is None:
-            environment.submit(task.lane, partial(run_task, None), *callbacks)
+            environment.submit(task.lane, lambda: None if task.is_preempted else run_task(None), *callbacks)
         else:
             if (call := task.describe_call()) is not None and task.selection is not None:
                 call = call._replace(step=task.selection[0], shard=task.selection[1])
-            self._queue_task(QueuedTask(executor, call, lambda: task.is_cancelled, run_task, *callbacks))
+            flags = (lambda: task.is_cancelled, lambda: task.is_preempted)
+            self._queue_task(QueuedTask(executor, call, *flags, run_task, *callbacks))
 
     def _submit_disk_task(self, task: DiskTask) -> None:
         file_system = self._background_file_system if task.is_background else self._file_system
@@ -170,12 +178,13 @@ class Worker:
         environment = self._environment
         trace_event = self._trace.create_task_event(task, environment.get_time())
         run_task = partial(_run_task, task, function, trace_event, environment.get_time)
-        handle_result = partial(self._handle_result, trace_event)
+        handle_result = partial(self._handle_result, task, trace_event)
         environment.submit(task.lane, run_task, handle_result, partial(self._handle_error, task))
 
-    def _handle_result(self, trace_event: TraceEvent, event: TaskFinished) -> None:
-        self._trace.record_task(trace_event)
-        self.handle_event(event)
+    def _handle_result(self, task: Task, trace_event: TraceEvent, event: TaskFinished | None) -> None:
+        if event is not None:
+            self._trace.record_task(trace_event)
+        self.handle_event(event or TaskFinished(task, actions.PREEMPTED, 0.0))
 
     def _handle_error(self, task: Task, error: Exception) -> None:
         # The calls that were queued behind a failed one are out of order, and have been cancelled by now.

@@ -20,6 +20,7 @@ from livestage.compute.contract.stage_contract import create_row_error
 from livestage.compute.guards.repetition import suppress_output
 from livestage.compute.step.losses import declares_loss_weight
 from livestage.protocol.job import JobConfig
+from livestage.storage.memory import release_freed_memory
 
 _MIN_ROW_COUNT = 7
 
@@ -43,27 +44,44 @@ class ShapeAudit:
     @cached_property
     def _unsplit(self) -> UnsplitModel:
         with self._placeholders.replace_new_parameters():
-            return UnsplitModel(self._config, chains_stages=True)
+            unsplit = UnsplitModel(self._config, chains_stages=True)
+        release_freed_memory()  # The build may have loaded a checkpoint.
+        return unsplit
 
     def check_rows(self, rows: Mapping[str, torch.Tensor]) -> bool:
         """Return whether the shapes were new, so that model code ran. A finding is an `UnsplittableError`."""
         shapes = tuple(item.shape for item in rows.values())
         if shapes in self.audited_shapes:
             return False
-        row_count = max(2, shapes[0][0])
+        row_count = actual_count = max(2, shapes[0][0])
         try:
             with suppress_output(), warnings.catch_warnings(action="ignore"):
-                sizes = self._run_forward(rows, row_count).sizes
-                row_count = _find_prime(max(row_count, _MIN_ROW_COUNT), sizes)
-                findings = self._run_forward(rows, row_count).findings
+                actual = self._audit_rows(rows, row_count)
+                row_count = _find_prime(max(row_count, _MIN_ROW_COUNT), actual.sizes)
+                audit = self._audit_rows(rows, row_count)
+                if (
+                    missed := actual.call_sites.keys() - audit.call_sites.keys()
+                ):  # It may have filled a cache.
+                    missed &= self._audit_rows(rows, actual_count).call_sites.keys()
         except UnsplitModelError as error:
             raise create_row_error(
                 f"the model fails on {row_count} rows with {error}, in the audit's pass without weights"
             ) from error
+        findings = audit.findings + [
+            f"{line} runs on a microbatch but not on {row_count} rows, so the audit cannot verify it"
+            for site, line in actual.call_sites.items()
+            if site in missed
+        ]
         if findings:
             raise create_row_error(findings[0])
         self.audited_shapes.add(shapes)
         return True
+
+    def _audit_rows(self, rows: Mapping[str, torch.Tensor], row_count: int) -> RowAudit:
+        # `torch.func` and sparse tensors do not allow this context.
+        with contextlib.suppress(UnsplitModelError), self._placeholders.replace_saved_tensors():
+            return self._run_forward(rows, row_count)
+        return self._run_forward(rows, row_count)
 
     def _run_forward(self, rows: Mapping[str, torch.Tensor], row_count: int) -> RowAudit:
         unsplit, audit = self._unsplit, RowAudit(row_count)

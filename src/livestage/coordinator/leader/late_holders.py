@@ -31,6 +31,10 @@ class LateHolders:
             if now - time < TIMEOUTS.restart_s
         }
 
+    def list_delays(self, step: int, waits_s: Mapping[int, float]) -> dict[str, float]:
+        """Return the late voters of the last commit, each with the wait of its stage."""
+        return {next(reversed(self._vote_times[step, stage])): waits_s[stage] for stage in self._wait_times}
+
     def handle_vote(self, name: str, stage: int, step: int, now: float) -> None:
         times = self._vote_times.setdefault((step, stage), {})
         if times.setdefault(name, now) - min(times.values()) > self._limit_s and name in self.evidence_times:

@@ -27,6 +27,7 @@ DIVERGENCE_FACTOR = 5
 PROGRESS_TIMEOUT_S = TIMEOUTS.trend_s
 URGENT_PROGRESS_TIMEOUT_S = 2.0
 """For a server's first attempt while P4's 30 s run."""
+MAX_RELAYED_COPY_S = 20.0
 _NO_PROGRESS = CopyProgress(0, 0, 0, NO_VERSION, (), CatchUpEstimate())
 
 
@@ -53,6 +54,8 @@ class Migration:
     is_unlinked: bool = False
     """The learner has a state, but no answer from an adjacent stage."""
     is_deferred: bool = False
+    follower: str | None = None
+    """The deferred learner that copies from this one."""
     exclusive_s: float = 0.0
     """For how long the stage's only holder has sent chunks to this learner first."""
 
@@ -115,6 +118,10 @@ class Migrations:
     def is_deferred(self, name: str) -> bool:
         return name in self.running and self.running[name].is_deferred
 
+    def list_relays(self, index: int) -> tuple[tuple[str, str], ...]:
+        names = (worker.member.name for worker in self._fleet.stages[index].learners)
+        return tuple((name, follower) for name in names if (follower := self.running[name].follower))
+
     def is_step_deferred(self, index: int) -> bool:
         stage = self._fleet.stages[index]
         copies = (self.running[worker.member.name] for worker in stage.learners if worker.is_live)
@@ -139,8 +146,14 @@ class Migrations:
         return worker.is_live and member.has_unconfirmed_exit and has_state and idle_s < timeout_s
 
     def estimate_times_to_head(self, step_period_s: float) -> dict[str, float]:
-        started = {name: item.progress for name, item in self.running.items() if item.progress.received_bytes}
-        times_s = {name: item.estimate.compute_time_to_head(step_period_s) for name, item in started.items()}
+        """A rate from less than a chunk is mostly the start of the copy, unless that has lasted."""
+        min_time = self._context.get_time() - PROGRESS_TIMEOUT_S
+        times_s = {
+            name: progress.estimate.compute_time_to_head(step_period_s)
+            for name, item in self.running.items()
+            if (progress := item.progress).received_bytes
+            and (progress.chunk_bytes or not progress.estimate.copy_s or item.start_time < min_time)
+        }
         return {name: time_s for name, time_s in times_s.items() if time_s < math.inf}
 
     def get_statuses(self) -> tuple[MigrationStatus, ...]:
@@ -245,6 +258,8 @@ class Migrations:
         holders = [
             worker for worker in stage.holders if worker.liveness.get_silent_s(now) < TIMEOUTS.demotion_s
         ]
+        if needs_relay := self._context.job.is_sharded and len(stage.get_live_holders()) == 1:
+            holders = stage.get_live_holders()  # The second learner must not share its link with the first.
         copies = [
             self._describe_copy(worker, holders) for worker in stage.learners if self._can_progress(worker)
         ]
@@ -261,6 +276,13 @@ class Migrations:
             if name in deferred and not migration.is_deferred:
                 self._context.environment.log_event("copy_deferred", worker=name)
             migration.is_deferred = name in deferred
+            can_relay = needs_relay and running == {name} and self._has_time_to_relay(migration)
+            migration.follower = next(iter(deferred), None) if can_relay else None
+
+    def _has_time_to_relay(self, migration: Migration) -> bool:
+        """A follower's reads can delay a copy by a sixth. Its rate is known after `TIMEOUTS.demotion_s`."""
+        copy_s = migration.exclusive_s + migration.progress.estimate.copy_s
+        return migration.exclusive_s < TIMEOUTS.demotion_s or copy_s < MAX_RELAYED_COPY_S
 
     def _can_progress(self, worker: WorkerState) -> bool:
         is_behind = worker.version < self._state.head

@@ -112,8 +112,7 @@ def _should_stay(leaver: Server, roster: Roster, is_step_running: bool) -> bool:
         return True
     time_left_s, staying = roster.get_time_left(leaver), stage.get_staying_holders()
     if roster.is_sharded:
-        # The two steps that views list must end before the deadline.
-        margin_s = max(TIMEOUTS.deadline_margin_s, 2 * roster.step_time_s + TIMEOUTS.silence_s)
+        margin_s = max(TIMEOUTS.deadline_margin_s, roster.departure_s + TIMEOUTS.silence_s)
         if time_left_s > margin_s and (
             _is_needed_for_shards(leaver, roster) or _is_needed_for_copy(leaver, roster)
         ):
@@ -177,7 +176,9 @@ def _is_needed_for_copy(leaver: Server, roster: Roster) -> bool:
 
 def _release_server(roster: Roster, server: Server) -> None:
     member = server.member
-    is_restart = member.drain is DrainKind.SIGNAL and member.last_version != NO_VERSION
+    is_restart = (
+        member.drain is DrainKind.SIGNAL and not server.is_drain_lasting and member.last_version != NO_VERSION
+    )
     roster.update_member(
         server,
         "worker_released",

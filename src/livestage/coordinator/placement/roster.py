@@ -44,6 +44,8 @@ class Server:
     has_state: bool = False
     """The worker has, or had when it was last heard, some of its stage's state."""
     has_lost_state: bool = False
+    is_drain_lasting: bool = False
+    """See `Heartbeat.is_drain_lasting`."""
     is_effective: bool = True
     """False for a holder whose work does not reach commits, or that its peers cannot dial."""
     is_dialable: bool = True
@@ -170,6 +172,8 @@ class Roster:
         self.leading_count = leading_count
         """With fewer holders in a stage, steps are slower or do not commit."""
         self.step_time_s = step_time_s
+        self.departure_s = 2 * step_time_s
+        """For how long a holder that departs now can still have a shard."""
         self.copy_s = 0.0
         """The expected time from a learner's assignment to its promotion."""
         self.head = head
