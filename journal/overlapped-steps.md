@@ -104,8 +104,3 @@ With a latency of 3 s and shards of 1.03 s, that leaves 9.5 s of replay.
 
 The median of 240 real workers then wrote 2.1 TB a day, in a run with a reclaim, its copies and an export.
 1.6 TB needs a replay of 0.11 s. The prediction is a quarter of it (0.073 s without). A replay could omit that, or apply several steps to each tile while it is in the cache, but would have no digest of the steps between. Neither is built.
-
-## The question for separate machines
-
-The simulator's gains in latency depend on its model of a call's time and of the links. Do they hold on real ones? Latency grows with the stages and not with the
-shards, so ten stages of four holders on 44 machines should answer it.

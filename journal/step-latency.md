@@ -61,6 +61,20 @@ The executor answers such a call without running it, unless it has started, and 
 On real processes, with three stages of four small holders on four cores, executors skipped 127 calls in 12 steps, and the digests equaled those of the earlier code.
 Preemption costs the worker CPU time: 59, 59 and 58 ms a step before, and 73, 61 and 61 ms with it, in alternating runs. Those cores were saturated, so the runs cannot show a gain: a step took 0.40, 0.44 and 0.41 s before, and 0.53, 0.42 and 0.42 s with it.
 
+## On separate machines
+
+The simulator's gains depend on its model of a call's time and of the links. Do they hold on real ones? Latency grows with the stages and not with the
+shards, so ten stages of four holders on 44 Zen 5 machines should answer it. `benchmarks.reference` ran 7,680 tokens in 60 microbatches and four shards, computed once and
+saturated, for 25 s each and in turns.
+
+| Commit | Tokens a second | Gain of the mean |
+|---|---|---|
+| Before, `9403e1be` | 5,444, 5,361, 5,386 | |
+| The norm and the full queue, `bfbdd18b` | 5,542, 5,520, 5,684 | 3.4% |
+| Preemption, `0d8f9f1f` | 5,568, 5,825, 5,261 | -0.6% |
+
+The first gain holds. That of preemption is smaller than the variation between runs, and one of its runs was the slowest of all. The later commits also have other changes of those hours.
+
 ## What failed
 
 One seed each.

@@ -131,4 +131,4 @@ The code was `6d4ce6ca`, which adds the [changes for new holders](full-size-stal
 2. **Slow servers.** The other 28% is waiting. In most traced steps of the saturated runs, one server that is 1.5 to 3.6 times as slow sets the end, although its shard has shrunk.
    A sixth shard cannot help, since ten holders give five, and a slow holder shrinks its shard in all stages. [Other layouts](shard-layouts.md) gain 3 to 9% in a model.
 3. **Latency, at smaller loads.** Two steps are in flight, so the period is at least half of the latency. At 16,384 tokens computed once, that is 4 s, although executors compute only half of
-   the time. At 8,192 tokens, the next step's forward passes delay the older step's pieces and sums by up to 0.8 s. With ten shards, the sums arrive late (11% of the time). This is the cheapest gain that is left.
+   the time. At 8,192 tokens, the next step's forward passes delay the older step's pieces and sums by up to 0.8 s. With ten shards, the sums arrive late (11% of the time). I took that for the cheapest gain, but [running the older step first is slower](step-latency.md).
