@@ -30,7 +30,21 @@ recommended slower settings than the reference job's.
 
 | Job | Cores | Time | Recommendation for 240 servers |
 |---|---|---|---|
-| SmolLM2 with `compute_loss_weight`, 8 s, 12 GB | 1 | 55 s | 6 stages of 40 holders, `"auto"`, `update_delay = 1`, 160 rows |
+| SmolLM2 with `compute_loss_weight`, 8 s, 12 GB | 1 | 55 s | 6 stages of 40 holders, `"auto"` and `update_delay = 1` |
 | `examples/burnmoor.toml`, 4 s, 200 servers stay | 2 | 33 s | Its own stages, holders and approximations, 800 rows |
 
 These are single runs. Half of the first is the language model's head.
+
+## Accuracy
+
+That split of SmolLM2 in float32, with `update_delay = 1` and two shards of 4 rows, on one core:
+
+| Stage | 0 | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|---|
+| Compute from the blocks, s | 0.45 | 1.03 | 1.18 | 1.18 | 1.03 | 2.38 |
+| Compute of the real stage, s | 0.41 | 0.82 | 0.92 | 0.96 | 0.90 | 1.16 |
+
+A sum of blocks pays each one's call overhead, and is 10% to 28% too high. The head's error is unexplained: another run gave 1.07 s.
+
+The memory estimate was 5.1 GB, against 8.8 GB from a plain `check`. About 0.5 GB of that was an error, now fixed: the delay's sections had their int8
+size. The plain `check` keeps every payload with its tied weights, and doubles that for the second step, so it is too high. Neither was compared with a real worker.

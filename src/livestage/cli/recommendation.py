@@ -123,7 +123,8 @@ class SettingsSearch:
             shard_rows,
         )
         costs = StageCosts(
-            state_bytes=stage.state_bytes + config.update_delay * stage.section_bytes,
+            state_bytes=stage.state_bytes
+            + config.update_delay * stage.get_section_bytes(config.matmul_precision),
             activation_bytes=round(
                 largest.activation_bytes * size_factor + largest.tied_weight_bytes * bits_factor
             ),

@@ -81,8 +81,11 @@ class StageScaling(Struct, frozen=True, kw_only=True):
     apply_s: float
     samples: dict[MatmulPrecision, list[MicrobatchSample]]
     """By increasing `row_count`. They lack the sizes that the model rejects."""
-    section_bytes: int = 0
-    """What `update_delay` adds to the state."""
+    int8_section_bytes: int = 0
+
+    def get_section_bytes(self, precision: MatmulPrecision) -> int:
+        """Return what `update_delay` adds to the state: two predictions of the weights."""
+        return self.int8_section_bytes if precision == "int8" else 2 * 4 * self.parameter_count
 
 
 class CodecProfile(Struct, frozen=True, kw_only=True):

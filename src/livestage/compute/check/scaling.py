@@ -118,7 +118,7 @@ def _join_blocks(blocks: Sequence[StageScaling]) -> StageScaling:
                     **{name: sum(getattr(part, name) for part in parts) for name in _ADDITIVE_FIELDS},
                 )
             )
-    names = ("state_bytes", "parameter_count", "apply_s", "section_bytes")
+    names = ("state_bytes", "parameter_count", "apply_s", "int8_section_bytes")
     return StageScaling(
         samples=samples, **{name: sum(getattr(item, name) for item in blocks) for name in names}
     )
@@ -191,7 +191,8 @@ class _BlockTrial:
             parameter_count=sum(item.numel() for item in executor.built.gradients.trainable_parameters),
             apply_s=min(apply_durations_s, default=0.0),
             samples=samples,
-            section_bytes=count_section_bytes(state) if self.allows_update_delay else 0,
+            # The int8 samples have reserved the quantized weights.
+            int8_section_bytes=count_section_bytes(state) if self.allows_update_delay else 0,
         )
         del state
         free_stage(executor)
