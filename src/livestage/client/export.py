@@ -9,6 +9,8 @@ from functools import partial
 from pathlib import Path
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from livestage.client.api_client import ApiClient
 from livestage.client.download_pool import DownloadPool, choose_process_count
 from livestage.client.errors import UnavailableError
@@ -64,16 +66,22 @@ def export_snapshot(
     full_state: bool = False,
     timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
     on_progress: ProgressCallback | None = None,
+    is_private: bool = False,
 ) -> int:
     """Durably replace `output` with a snapshot of one committed step, and return that step.
 
     The step is at least the head at the time of the call. `full_state` adds the optimizer state.
     `timeout_s` limits the time without progress, not the whole export. A failure leaves `output` unchanged.
+    `is_private` gives the file mode 0600, instead of the umask's or that of the file that it replaces.
     """
     if output.is_dir() or not output.parent.is_dir():
         raise InvalidInputError(f"output = {str(output)!r}: expected a file in an existing directory")
-    cluster, manifest = _ApiCluster(client), client.get_manifest()
-    return download_snapshot(cluster, client.config.tls, manifest, output, full_state, timeout_s, on_progress)
+    # The file names the initial manifest's hash seed, as that of a replay does.
+    manifest = replace(client.get_manifest(), stages=client.get_current_manifest().stages)
+    cluster = _ApiCluster(client)
+    return download_snapshot(
+        cluster, client.config.tls, manifest, output, full_state, timeout_s, on_progress, is_private
+    )
 
 
 def download_snapshot(
@@ -84,11 +92,12 @@ def download_snapshot(
     full_state: bool,
     timeout_s: float = DEFAULT_PROGRESS_TIMEOUT_S,
     on_progress: ProgressCallback | None = None,
+    is_private: bool = True,
 ) -> int:
     sources, hash_seed = cluster.get_sources(None), manifest.fingerprint.get(HASH_SEED_VARIABLE)
     try:
         with (
-            contextlib.closing(SnapshotSink(output, full_state, hash_seed)) as sink,
+            contextlib.closing(SnapshotSink(output, full_state, hash_seed, is_private)) as sink,
             Peer(tls, manifest.job_id) as peer,
             contextlib.closing(DownloadPool(peer, sink)) as pool,
         ):
@@ -233,14 +242,20 @@ class _ExportDriver:
         return exporter.step
 
     def _update_cluster(self, sources: ExportSources) -> None:
+        self._check_stage_count(len(sources.members))
         self._status_time = time.monotonic()
         self._peer.set_addresses(sources.addresses)
         self._peer.call(
             partial(self._exporter.update_cluster, sources.head, sources.members, sources.is_throttled)
         )
 
+    def _check_stage_count(self, stage_count: int) -> None:
+        if stage_count != len(self._manifest.stages):
+            raise LivestageError("export failed: an update has given the job a new split; repeat it")
+
     def _verify_step(self, step: int) -> None:
         stages = self._manifest.stages
         digests = self._cluster.get_state_digests(step) if step else [s.initial_digest for s in stages]
         if digests is not None:
+            self._check_stage_count(len(digests))
             self._peer.call(partial(self._exporter.set_state_digests, step, digests))

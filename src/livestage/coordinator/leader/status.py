@@ -22,10 +22,12 @@ from livestage.protocol.status import (
     DrainStatus,
     Halt,
     HaltReason,
+    JobState,
     MigrationStatus,
     StageStatus,
     WorkerStatus,
 )
+from livestage.protocol.timeouts import TIMEOUTS
 
 
 def collect_facts(
@@ -47,12 +49,13 @@ def collect_facts(
     assignments = [leader.assignments.get_next_assignment(index) for index in range(len(stages))]
     interval_s = leader.clock.compute_mean_period(context.get_time())
     shard_count = leader.assignments.count_shards(state.head + 1)
+    is_stage_missing = halt is None and state.head > 0 and not all(stage.holders for stage in stages)
     return ClusterFacts(
         **asdict(common),
         job_name=context.job.name,
         job_id=context.manifest.job_id,
         has_initial_snapshot=context.job.initial_snapshot is not None,
-        state=leader.health.get_job_state(halt),
+        state=JobState.UNRESPONSIVE if is_stage_missing else leader.health.get_job_state(halt),
         halt=halt,
         leader=context.name,
         live_coordinators=tuple(item.name for item in common.coordinators if item.is_live),
@@ -64,11 +67,13 @@ def collect_facts(
         loss=loss if loss is not None and math.isfinite(loss) else None,
         step_time_s=leader.clock.step_time_s,
         step_wait_s=step_wait_s,
-        last_commit_time=None if head_record is None else head_record.committed_unix_s,
+        last_commit_time=_find_last_commit_time(leader, common.unix_time),
         longest_commit_interval_s=find_longest_recurring_interval(commit_times),
         feed_period_s=find_feed_period(commit_times),
-        ready_time=_find_ready_time(leader),
+        ready_time=_find_ready_time(leader, common.unix_time),
         backlog_limit=context.config.max_pending_batches,
+        backlog_byte_share=leader.sequencer.compute_byte_share(),
+        slow_holder=leader.effectiveness.commit_delays.get_slow_holder(),
         slow_stages=leader.list_slow_stages(),
         is_waiting_for_logs=state.head - state.archived_step >= MAX_UNARCHIVED_STEPS,
         throttle_s=leader.throttle.get_step_delay(),
@@ -94,6 +99,8 @@ def collect_facts(
         backup_due_time=None if backup is None else backup.compute_due_time(context.manifest.state_bytes),
         needs_upgrade=context.job.needs_upgrade,
         revision_step=state.settings.revision_step,
+        split_step=state.settings.split_step,
+        is_split_pending=leader.splits.is_holding,
         is_earlier_revision_needed=any(
             (worker.report.base_version if worker.report else 0) < state.settings.revision_step - 1
             for stage in fleet.stages
@@ -110,19 +117,30 @@ def collect_facts(
     )
 
 
-def _find_ready_time(leader: Leader) -> float | None:
+def _find_last_commit_time(leader: Leader, unix_time: float) -> float | None:
+    """The monotonic clock gives the age of this term's commit, and a lower bound for an earlier term's."""
+    if (record := leader.state.commits.get(leader.state.head)) is None:
+        return None
+    measured_time = unix_time - (leader.context.get_time() - leader.clock.last_commit_time)
+    return measured_time if record.term == leader.state.term else min(measured_time, record.committed_unix_s)
+
+
+def _find_ready_time(leader: Leader, unix_time: float) -> float | None:
     """The stored times of the assignments outlive a change of the leader."""
     if leader.state.head or leader.fleet.get_short_stages():
         return None
-    return max(
+    stored_time = max(
         sorted(worker.member.migration_time for worker in stage.holders)[QUORUM_SIZE - 1]
         for stage in leader.fleet.stages
     )
+    return min(stored_time, unix_time - (leader.context.get_time() - leader.membership.change_time))
 
 
 def _create_stage_status(leader: Leader, index: int) -> StageStatus:
     stage, assignment = leader.fleet.stages[index], leader.assignments.get_next_assignment(index)
-    holders = tuple(worker.member.name for worker in stage.get_live_holders())
+    # A holder that has abandoned its state keeps its role until it has a view, and the leader has settled.
+    stateless_names = leader.context.stateless_workers if leader.state.head else ()
+    holders = tuple(w.member.name for w in stage.get_live_holders() if w.member.name not in stateless_names)
     return StageStatus(
         stage=index,
         holders=holders,
@@ -175,11 +193,16 @@ def _create_worker_status(
     if leader.reachability.is_undialable(member.name):
         cause = f"its peers cannot dial {member.address}: check its address, firewall and port forwarding"
         problem = cause if problem is None else f"{problem}, and {cause}"
+    if leader.context.get_time() - worker.recurrence_time < TIMEOUTS.trend_s:
+        problem = worker.recurring_problem
     if heartbeat is not None:
         problem = STALLED_DISK_PROBLEM if heartbeat.is_disk_stalled else problem
         problem = heartbeat.refusal or heartbeat.disk_error or problem
         if heartbeat.term > term:
             problem = f"it has seen term {heartbeat.term}, but the metadata store has term {term}"
+    # A removed name can be added again, with another key.
+    is_in_service = worker.is_member or (worker.is_live and member.role is not Role.RELEASED)
+    is_removed = member.name in leader.context.removed_names and not is_in_service
     return WorkerStatus(
         name=member.name,
         address=member.address,
@@ -192,10 +215,11 @@ def _create_worker_status(
         is_permanent=member.is_permanent,
         durable_version=worker.version,
         problem=problem,
+        software_version="" if heartbeat is None else heartbeat.software_version,
         counters=WorkerCounters() if heartbeat is None else heartbeat.counters,
         drain_deadline=None if member.role is Role.RELEASED else member.drain_deadline,
         replacement_delay_s=None if worker.is_live else replacement_delay_s,
-        is_revoked=member.name in leader.state.settings.revoked,
+        is_revoked=member.name in leader.state.settings.revoked or is_removed,
         is_joined=member.name in leader.state.settings.joined_keys,
     )
 
@@ -204,7 +228,9 @@ def is_step_due(leader: Leader) -> bool:
     """Return whether the next step should commit once it has a batch: the job is not starting or paused."""
     state = leader.state
     is_paused = state.settings.pause_step is not None and state.settings.pause_step <= state.head + 1
-    return not (is_paused or (state.head == 0 and leader.fleet.get_short_stages()))
+    return not (
+        is_paused or leader.splits.is_holding or (state.head == 0 and leader.fleet.get_short_stages())
+    )
 
 
 def _end_offline_migration(leader: Leader, migration: MigrationStatus) -> MigrationStatus:

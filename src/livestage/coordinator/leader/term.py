@@ -32,6 +32,7 @@ from livestage.coordinator.leader.revisions import Revisions
 from livestage.coordinator.leader.rollbacks import Rollbacks
 from livestage.coordinator.leader.sequencer import Sequencer
 from livestage.coordinator.leader.slow_steps import is_step_slow
+from livestage.coordinator.leader.splits import Splits
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.coordinator.leader.throttle import Throttle
 from livestage.coordinator.leader.views import Views
@@ -67,6 +68,7 @@ class Leader:
         replica: LogReplica,
         on_stored: Callable[[StoredState], None],
         on_conflict: Callable[[], None],
+        on_split: Callable[[], None],
     ) -> None:
         self.phase = TermPhase.LEADING if state.head else TermPhase.STARTING
         context.set_revision(state.settings.revision)
@@ -83,6 +85,7 @@ class Leader:
         self.tickets = TicketIssuer(context, state)
         self.controls = Controls(context, state, self.fleet, self.committer.discard_votes)
         self.revisions = Revisions(context, state, self.fleet, self.sequencer)
+        self.splits = Splits(context, state, self.fleet, self.clock, self.sequencer, self.revisions, on_split)
         self._retrainer = Retrainer(context, state, self.sequencer, self.log_reader)
         self.compute_upgrade = ComputeUpgrade(context, state, self.fleet, self.revisions)
         self.rollbacks = Rollbacks(context, state, self.fleet, self._retrainer)
@@ -94,7 +97,7 @@ class Leader:
         self.assignments = Assignments(context, state, self.fleet, self.clock, self.committer, self.health)
         self._reruns = Reruns(context, state, self.fleet)
         self.reachability = Reachability(context, self.fleet)
-        self._effectiveness = Effectiveness(
+        self.effectiveness = Effectiveness(
             context, state, self.fleet, self.clock, self.committer, self.migrations, self.health
         )
         self.membership = Membership(
@@ -104,7 +107,7 @@ class Leader:
             self.clock,
             self.committer,
             self.migrations,
-            self._effectiveness,
+            self.effectiveness,
             self.reachability,
             self.assignments,
             self.revisions,
@@ -119,7 +122,7 @@ class Leader:
             self.throttle,
             self.assignments,
             self._reruns,
-            self._effectiveness,
+            self.effectiveness,
             self.reachability,
             self.revisions,
         )
@@ -177,7 +180,7 @@ class Leader:
             return
         self._apply_vote_checks(self.committer.handle_vote(sender, worker.member.stage, vote))
         self.assignments.handle_vote(sender, vote)
-        self._effectiveness.handle_vote(sender, worker.member.stage, vote)
+        self.effectiveness.handle_vote(sender, worker.member.stage, vote)
         if vote.step > self.state.head:
             if self.committer.has_enough_votes():
                 self.writer.request_write()
@@ -210,13 +213,11 @@ class Leader:
     def _review_fleet(self, elapsed_s: float) -> None:
         """Do the periodic work that reads every worker."""
         self._apply_vote_checks(
-            self.committer.handle_tick(
-                self.clock.step_latency_s or 0.0, self._effectiveness.is_copy_awaited()
-            )
+            self.committer.handle_tick(self.clock.step_latency_s or 0.0, self.effectiveness.is_copy_awaited())
         )
         self.throttle.handle_tick(self.state.head)
         halt = self.health.handle_tick(self.get_batch(self.state.head + 1) is not None)
-        self._effectiveness.handle_tick(halt, elapsed_s)
+        self.effectiveness.handle_tick(halt, elapsed_s)
         self._reruns.handle_tick()
         self.compute_upgrade.handle_tick()
         self.revisions.handle_tick()
@@ -249,7 +250,7 @@ class Leader:
         for name, step, is_faulty in vote_checks:
             if is_faulty:
                 self.membership.request_quarantine(name, step)
-                self._effectiveness.handle_faulty_vote(name)
+                self.effectiveness.handle_faulty_vote(name)
             else:
                 self.fleet.record_matching_vote(name, step, is_late=step <= recent_head)
 
@@ -268,6 +269,8 @@ class Leader:
         if self.fleet.get_rollback_evidence() is not None:
             self.controls.add_command(draft)  # A worker that reports falsely can still be revoked.
             self.tickets.add_tickets(draft)
+            return
+        if self.splits.add_commit(draft):
             return
         proposers = [self._add_commit, self._add_membership_change][:: -1 if self._was_commit_last else 1]
         any(
@@ -361,7 +364,7 @@ class Leader:
         elif self.committer.phase is VotePhase.RERUN_DUE:
             draft.counters[schema.GENERATION_KEY] = state.generation + 1
             draft.on_applied.append(self.committer.handle_rerun)
-        elif self._effectiveness.is_rerun_due():
+        elif self.effectiveness.is_rerun_due():
             draft.counters[schema.GENERATION_KEY] = state.generation + 1
         return bool(draft.counters)
 
@@ -412,7 +415,7 @@ class Leader:
         self._replica.add_records([record])
         self._apply_vote_checks(self.committer.handle_commit(record))
         self.assignments.handle_commit(record)
-        self._effectiveness.handle_commit()
+        self.effectiveness.handle_commit()
         self._schedule_listing()
         if any(worker.member.drain for stage in self.fleet.stages for worker in stage.holders):
             self._request_pass()
@@ -453,6 +456,7 @@ class Leader:
         if self.phase is not TermPhase.LEADING or self.assignments.layouts.is_first_layout_missing:
             return
         last_step = self.compute_upgrade.limit_steps(get_last_runnable_step(self.state, self.context.job))
+        last_step = self.splits.limit_steps(last_step)
         while (
             (step := self.clock.runnable_step + 1) <= last_step
             and self.throttle.get_listing_wait(self.state.head) <= 0
