@@ -68,6 +68,11 @@ class WorkerState:
     live_time: float = -math.inf
     """When the worker last registered, or stopped being silent."""
     replaced_incarnations: tuple[int, ...] = ()
+    total_gap_s: float = 0.0
+    """The sum of the unusually long intervals between its heartbeats as a holder."""
+    recurring_problem: str = ""
+    recurrence_time: float = -math.inf
+    """When a heartbeat last showed `recurring_problem`."""
     busy_samples_s: tuple[float, ...] = (0.0,) * BUSY_SAMPLE_COUNT
     usual_busy_s: float = 0.0
     """The median `step_busy_s` of the last steps in this slot, or 0 until most of them are reported."""
@@ -279,12 +284,22 @@ class Fleet:
         if heartbeat.epoch == worker.member.epoch:
             self._record_report(worker, heartbeat)
         if heartbeat.counters.corruption_count > (previous.counters.corruption_count if previous else 0):
+            if previous is not None and heartbeat.last_corruption == previous.last_corruption:
+                worker.recurring_problem, worker.recurrence_time = str(heartbeat.last_corruption), now
             self._context.report_incident("corruption", f"{sender}: {heartbeat.last_corruption}")
         if heartbeat.disk_error is not None and (previous is None or previous.disk_error is None):
             self._context.report_incident("disk_error", f"{sender}: {heartbeat.disk_error}")
         if not worker.is_responsive:
             self._update_liveness(worker, now)
         return worker
+
+    def handle_duplicate(self, name: str, address: str) -> None:
+        """Another process has sent a heartbeat. Soon after a registration, that can be a delayed one."""
+        worker, now = self.workers.get(name), self._context.get_time()
+        if worker is not None and now - worker.live_time > TIMEOUTS.demotion_s:
+            addresses = f"{worker.member.address} and {address[:MAX_ADDRESS_LENGTH]}"
+            worker.recurring_problem = f"two processes have the same name, at {addresses}; stop one"
+            worker.recurrence_time = now
 
     def record_matching_vote(self, name: str, step: int, is_late: bool) -> None:
         worker = self.workers[name]
@@ -426,6 +441,7 @@ class Fleet:
         gap_s = worker.liveness.record_heartbeat(now, is_acknowledgement, skipped_count)
         if gap_s > TIMEOUTS.lag_s and worker.member.role is Role.HOLDER:
             interval_s = compute_heartbeat_interval(self._context.job)
+            worker.total_gap_s += gap_s
             self._common_delay.record_gap(worker.member.name, gap_s, interval_s, now)
 
     def _record_report(self, worker: WorkerState, heartbeat: Heartbeat) -> None:
@@ -457,7 +473,8 @@ class Fleet:
 
     def _add_registration(self, sender: str, heartbeat: Heartbeat, worker: WorkerState | None) -> None:
         if worker is not None and worker.is_live and heartbeat.incarnation in worker.replaced_incarnations:
-            return  # A delayed message of an earlier process.
+            self.handle_duplicate(sender, heartbeat.address)
+            return  # A delayed message of an earlier process, unless that still runs.
         if (
             len(heartbeat.address.encode()) > MAX_ADDRESS_LENGTH
             or len(heartbeat.zone.encode()) > MAX_ZONE_LENGTH
