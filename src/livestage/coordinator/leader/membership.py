@@ -135,7 +135,7 @@ class Membership:
             has_hosts_for_quorums=self._fleet.has_hosts_for_quorums,
         )
         roster.is_step_blocked = self._effectiveness.is_step_blocked()
-        state_bytes = max(stage.state_bytes for stage in self._context.manifest.stages)
+        state_bytes = max(self._context.manifest.state_sizes)
         roster.copy_s = estimate_copy_time(state_bytes, find_link_rate(roster)[0])
         recent_head = self._clock.get_recent_head(now)
         for index, stage in enumerate(self._fleet.stages):

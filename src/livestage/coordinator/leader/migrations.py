@@ -219,7 +219,7 @@ class Migrations:
         return bool(migration.progress.sources or self._fleet.stages[migration.stage].get_live_holders())
 
     def _get_state_bytes(self, migration: Migration) -> int:
-        return self._context.manifest.stages[migration.stage].state_bytes
+        return self._context.manifest.state_sizes[migration.stage]
 
     def _estimate_load_time(self, migration: Migration) -> float:
         """Building, loading and syncing a state shows no progress, and takes about as long as a fast copy."""
