@@ -21,6 +21,8 @@ Blame is by holder, not by stage. A stage with an ineffective holder simply has 
 the holder to retire afterwards is known. A tie cannot be blamed, so one of its two holders is chosen. The choice does no harm:
 no member is surplus before the blocked step has committed, and by then the third vote has quarantined the wrong one.
 
+If the reruns halt, all holders of the tied stage but one stop counting. In seed 1050032 two of three were faulty, and the stage looked too well off to take another's server.
+
 Speeds are not balanced yet. They belong into `StagePlan.needs_learner` and the offer rule, which now count holders.
 `holders_per_stage = 2` still means two: raising it to three would turn a fleet's spares into holders against its configuration.
 
@@ -64,6 +66,9 @@ The last row counts `placement/`, `worker/dial_probes.py`, and the leader's file
 the throttle. Two further uses go through the alias `PROGRESS_TIMEOUT_S`. So placement is no smaller: the dial probes took what the rules gave up.
 
 `benchmarks/placement.py` on the same loaded host took 0.2 s for a start (0.15 s before), and 56 ms for a reclaim without spares (3 ms before).
+
+**Against the release.** `4c704af5` and `7e1c601e` each ran the same 890 further seeds in their own simulators. Neither had a violation. They made 3,606 and 3,665 copies, moved 320 and 290 members,
+and missed 121 and 115 drain deadlines. The longest wait for a commit was 17.7 and 17.8 s. Of 501 other seeds on a later tree, one missed P4, which `4c704af5` passes: 1050032, above.
 
 **Copies without a fault.** Four stages of ten holders with four shards ran for ten simulated minutes at the speeds recorded on 240 machines, once without spares and once with four. Neither run made a copy.
 

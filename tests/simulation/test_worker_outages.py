@@ -382,3 +382,7 @@ def test_crash_just_after_the_survivor_became_undialable() -> None:
         cluster.network.undialable_names.add(survivor.name)
         cluster.kill_node(other)
         assert_commits_resume(simulation)
+
+
+def test_stage_whose_three_holders_all_differ_takes_a_server_of_another_stage() -> None:
+    assert run_seed(1050032).violation is None

@@ -9,7 +9,7 @@ more, which shows whether another stage needs one too. See journal/reconciler.md
 
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.commit_delays import CommitDelays
-from livestage.coordinator.leader.committer import Committer, StepVotes, VotePhase
+from livestage.coordinator.leader.committer import MAX_SILENT_RERUNS, Committer, StepVotes, VotePhase
 from livestage.coordinator.leader.controls import count_step_shards
 from livestage.coordinator.leader.fleet import Fleet, WorkerState, count_hosts
 from livestage.coordinator.leader.health import Health, get_current_failure, has_reported_fault
@@ -143,9 +143,18 @@ class Effectiveness:
             return "reaches no holder of an adjacent stage"
         if is_overdue and owed_s > timeout_s / 2:
             return f"casts no vote for step {step}"
-        if self._is_tie_lasting and self.tied_holders.get(stage) == name:
+        if self._is_tie_lasting and name in self._list_tied_holders(stage):
             return f"and another holder compute different results for step {self._state.head + 1}"
         return "delays every commit" if name in self._late_holders.evidence_times else None
+
+    def _list_tied_holders(self, stage: int) -> list[str]:
+        """If the stage's further holders have not decided the tie either, only one of them counts."""
+        if (tied := self.tied_holders.get(stage)) is None:
+            return []
+        others = [
+            w.member.name for w in self._fleet.stages[stage].get_live_holders() if w.member.name != tied
+        ]
+        return [tied, *others[1:]] if self._committer.rerun_count > MAX_SILENT_RERUNS else [tied]
 
     def _record_links(self, worker: WorkerState, stage: int) -> None:
         """An adjacent stage's only holder is the likelier cause of a missing link."""
