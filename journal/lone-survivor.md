@@ -32,7 +32,7 @@ The chain alone gains where the survivor is slow but current: at an eighth of th
 stall rises from about 21 to 22 s. The stage also takes its second server 13 s earlier, and the adjacent stages serve a third subscriber in one step.
 
 **The limit.** After the copy, two servers must compute the next step without sharding, and share each step whose sums are lost. So the 30 s still bound the batch:
-about 12 s of compute remain. A survivor at a third of the speed that lacks two steps took 33.4 s without the delay, before the last row's change, since it had finished neither.
+about 12 s of compute remain. A survivor at a third of the speed that lacks two steps takes 33.4 s without the delay, since it finishes little of them during the copy.
 
 ## What failed
 

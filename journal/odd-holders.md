@@ -52,6 +52,8 @@ In `benchmarks.reclaim_and_return` with three stages and lasting speeds, the lon
 | Settled period with one server at a third of the CPU; a tenth of the link; 45 ms further away | 1.65; 1.63; 1.52 s | 1.05 times the 1.65 s with it switched off |
 | The steps before those settle | Up to 4.2; 5.5; 1.5 s | |
 | The stall of a crash or a freeze without a third source | 1.13 s | 0.5 s and a shard's 1.1 s |
+| The stall of a freeze with four shards on ten holders, which may not have hit a leading one | None | 0.5 s |
+| Half of the servers, in two stages, as a share of the proportional rate; after their return | 1.09; 1.00 | 0.9 |
 
 ## What stands in the way
 

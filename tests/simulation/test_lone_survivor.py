@@ -12,8 +12,8 @@ from tests.simulation.survivor import measure_survivor_stall
 FLEET = ReferenceFleet(stage_count=2, token_count=8192, microbatch_count=32)
 
 
-def measure_stall(slowdown: float, lag: int) -> float:
-    with create_reference_simulation(0, FLEET, update_delay=1) as simulation:
+def measure_stall(slowdown: float, lag: int, update_delay: int = 1) -> float:
+    with create_reference_simulation(0, FLEET, update_delay=update_delay) as simulation:
         return measure_survivor_stall(simulation, slowdown, lag)
 
 
@@ -24,6 +24,11 @@ def test_commits_resume_in_time(slowdown: float, lag: int) -> None:
 
 def test_survivor_at_half_speed_that_lacks_two_steps_resumes_in_time() -> None:
     assert measure_stall(2.0, 2) < RESUME_LIMIT_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="most of three steps remain after the copy")
+def test_survivor_at_a_third_of_the_speed_that_lacks_two_steps_resumes_in_time() -> None:
+    assert measure_stall(3.0, 2, update_delay=0) < RESUME_LIMIT_S
 
 
 def test_commits_resume_too_late_if_only_one_learner_copies() -> None:
