@@ -15,6 +15,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Stalls and CPU against release 0.1](release-comparison.md)
 - [Learning tests of the approximations](learning-tests.md)
 - [Predicting the step time](step-time-prediction.md)
+- [Sizing a job in a minute](sizing.md)
 
 ## Protocol and coordinators
 
@@ -61,6 +62,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Offline replay](replay.md)
 - [Restart time at any load](restart-time.md)
 - [Automatic snapshots](automatic-snapshots.md)
+- [Backups](backups.md)
 
 ## Shards
 
@@ -81,17 +83,25 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Tied parameters, and a snapshot in another split](tied-parameters.md)
 - [Accepting published models](published-models.md)
 - [Job revisions](revisions.md)
+- [A new split of a running job](new-split.md)
 - [The update and schedule rules, and the upgrade to them](contract-upgrade.md)
 - [Validation on the fleet](validation.md)
+- [Live accuracy](live-accuracy.md)
 
 ## Numerics and step speed
 
 - [The numerics profile](numerics-profile.md)
 - [The matrix product](matrix-multiply.md)
 - [int8 products](int8-products.md)
+- [Checked products in place of a second computation](checked-products.md)
+- [int8 products without VNNI](avx2-products.md)
 - [One stage's step](stage-step.md)
 - [Step speed against PyTorch's pipeline](step-speed.md)
 - [A step's critical path](critical-path.md)
+- [The latency of overlapped steps](step-latency.md)
+- [What a reclaim and a return made steps wait for](planned-stalls.md)
+- [The odd holder, and what else uneven servers cost](odd-holders.md)
+- [A slow lone survivor of a sharded stage](lone-survivor.md)
 - [Stalls at full size with `"auto"` and an update delay](full-size-stalls.md)
 - [Sources other than CSV files](feed-sources.md)
 - [Outliers in the operands of int8 products](int8-outliers.md)
@@ -118,6 +128,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Getting BBR, and running without it](congestion-control.md)
 - [Where a node listens](listening-addresses.md)
 - [Renewing certificates](certificate-renewal.md)
+- [Join tokens](join-tokens.md)
 
 ## Feed and forecaster
 
@@ -135,6 +146,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 
 - [The client, the API and the commands](client-and-api.md)
 - [Health, and the event history](health-and-events.md)
+- [Naming a slow holder in the status](naming-a-slow-holder.md)
 - [False health reports](false-health-reports.md)
 - [Stalls and loss spikes on the dashboard](curve-extremes.md)
 - [The curve of trimmed steps, and loading stages](trimmed-curve.md)
@@ -148,6 +160,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [The fault matrix with shards](sharded-fault-matrix.md)
 - [Audit of the promises](promise-audit.md)
 - [Audit of the operator's actions](operator-audit.md)
+- [Giving way to the radio workload](giving-way.md)
 - [Audit of shards, int8 and the history commands](shard-audit.md)
 - [Audit of updates and rollbacks](revision-audit.md)
 - [Design review](design-review.md)
@@ -173,8 +186,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A damaged spool file hid an unavailable step](bugs/damaged-spool-counts-as-available.md)
 - [A very long queue slowed the coordinators](bugs/long-queue-slows-coordinators.md)
 - [A restart of the whole fleet took over 30 s (open)](bugs/fleet-restart-exceeds-limit.md)
-- [Planned leaves among 240 servers stalled for over 5 s (open)](bugs/planned-leaves-stall-shared-cores.md)
-- [Forty sharded joiners stalled training for 10.7 s (open)](bugs/sharded-joiners-stall.md)
+- [Planned leaves among 240 servers stalled for over 5 s](bugs/planned-leaves-stall-shared-cores.md)
+- [Forty sharded joiners stalled training for 10.7 s](bugs/sharded-joiners-stall.md)
 - [Tests and checkers that were weakened (open)](bugs/weakened-tests.md)
 - [Observations without a known cause (open)](bugs/unexplained-observations.md)
 - [The manual contradicted itself](bugs/manual-contradictions.md)
