@@ -42,6 +42,16 @@ and `f539e1ba` 8,429 and 8,280. The second also has the changes for latency, so 
 **A holder gets at least a quarter of the usual work, or none,** unless only two shards are left. A very slow holder that only checks a shard is often a step behind. When a layout gave it one microbatch, that step took 4 to 4.6 s instead of 2.
 In `benchmarks.reclaim_and_return` with three stages and lasting speeds, the longest stalls of the reclaim and the return fell from 2.53 and 3.12 s to 1.62 and 0.74 s on seed 0. Seed 2 did not change. Estimating such a holder's unmeasured weight gradients changed nothing.
 
+**Two of three holders can compute everything.** That rule left a stage of three no new layout, so it kept its ring of equal shards however slow the third became.
+With `update_delay = 1`, two holders with both shards are now a candidate, and the third only checks. These are the periods with 4,096 tokens in two simulated stages of three holders, one run each. Two holders alone take 3.16 s.
+
+| The third holder's slowdown | 1 | 2 | 3 | 4.5 | 6 | 7 | 15 |
+|---|---|---|---|---|---|---|---|
+| Only the ring | 2.31 s | 2.86 s | 3.00 s | 5.45 s | 13.3 s | 5.22 s | 3.75 s |
+| Also two holders | 2.31 s | 2.86 s | 3.00 s | 3.16 s | 3.16 s | 3.64 s | 3.43 s |
+
+At 7, both runs have one step of 19 s, whose cause is not known.
+
 ## The targets, in the simulator
 
 `"auto"`, the delay and a backlog, one run each. The first row has 24 stages and 40 microbatches, and the others three stages of equal servers.

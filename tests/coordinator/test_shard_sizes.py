@@ -38,6 +38,21 @@ def test_odd_holder_joins_a_ring(speeds: list[HolderSpeed], sizes: tuple[int, ..
     assert choose_layout(stages, 90, replace(JOB, update_delay=1), None) == Layout(sizes, len(speeds))
 
 
+@pytest.mark.parametrize("previous", [None, Layout((30, 30, 30), 3)])
+@pytest.mark.parametrize("slow", [HolderSpeed(0.04, 0.4, 0, 0), HolderSpeed(0.1, 0, 0, 0)])
+def test_two_holders_compute_both_shards_beside_a_very_slow_third(
+    slow: HolderSpeed, previous: Layout | None
+) -> None:
+    stages = [[FAST] * 3, [FAST, FAST, slow]]
+    assert choose_layout(stages, 90, replace(JOB, update_delay=1), previous) == Layout((45, 45), 2)
+
+
+def test_stage_with_two_holders_does_not_limit_the_holders_of_the_others() -> None:
+    assert choose_layout([[FAST] * 4, [FAST] * 2], 90, replace(JOB, update_delay=1), None) == Layout(
+        (45, 45), 4
+    )
+
+
 def test_ring_is_not_worth_a_second_shard_on_slow_links() -> None:
     stages = [[HolderSpeed(0.01, 0, 0, 0.1)] * 5]
     assert choose_layout(stages, 90, replace(JOB, update_delay=1), None) == Layout((45, 45), 4)
@@ -50,6 +65,8 @@ def test_each_holder_has_a_shard_if_it_is_computed_once() -> None:
 def test_slowest_holder_of_any_stage_sizes_a_shard() -> None:
     job = replace(JOB, update_delay=1)
     assert choose_layout([[FAST] * 6, [FAST] * 4 + [SLOW] * 2], 70, job, None).sizes == (30, 30, 10)
+    slower = HolderSpeed(0.0125, 0, 0, 0)  # Its shard's other holder is fast, and a ring of five is slower.
+    assert choose_layout([[FAST] * 6, [FAST] * 5 + [slower]], 70, job, None).sizes == (25, 25, 20)
 
 
 @pytest.mark.parametrize(

@@ -103,6 +103,19 @@ def test_odd_holder_adds_speed_and_can_leave_or_crash() -> None:
         assert simulation.history.members[leaver.name].role is Role.RELEASED
 
 
+def test_ring_ends_while_its_third_holder_is_very_slow() -> None:
+    settings = replace(BACKLOG, server_count=6, holders_per_stage=4, update_delay=1)
+    with create_simulation(settings=settings) as simulation:
+        simulation.warm_up()
+        ring_s, node = run_steps(simulation, 5), simulation.cluster.get_holders(1)[0]
+        assert get_head_sizes(simulation) == (8, 8, 8)
+        node.compute_slowdown = 5.0
+        assert run_steps(simulation, 10) < 1.6 * ring_s
+        assert get_head_sizes(simulation) == (12, 12)
+        node.compute_slowdown = 1.0
+        assert run_steps(simulation, 14) < 1.1 * ring_s
+
+
 def test_update_switches_between_an_integer_and_auto() -> None:
     with create_simulation(settings=replace(BACKLOG, data_parallel_size=2)) as simulation:
         simulation.warm_up()

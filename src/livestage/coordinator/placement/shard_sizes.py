@@ -3,6 +3,7 @@
 A *layout* has the microbatches of each shard, and is the same in all stages. With c computations a shard, the
 c fastest holders of every stage compute shard 0, the next c shard 1, and so on. If c is 2 and the number of
 holders is odd, the last three form a *ring*: each two of them compute one of the last three shards.
+Two holders compute both of two shards, which is faster than a ring with a very slow third.
 """
 
 import functools
@@ -12,6 +13,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from livestage.protocol.job import MAX_SHARD_COUNT, MIN_AUTO_SHARD_COUNT, JobConfig
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.speeds import HolderSpeed
 
 MIN_GAIN = 1.03
@@ -51,7 +53,8 @@ _Costs = Mapping[tuple[int, ...], _Cost]
 def list_groups(holder_count: int, group_size: int) -> list[_Group]:
     ring = range(holder_count - 3 * (holder_count % group_size), holder_count)
     groups = [tuple(range(start, start + group_size)) for start in range(0, ring.start, group_size)]
-    return groups + list(itertools.pairwise([*ring, *ring[:1]]))
+    groups += itertools.pairwise([*ring, *ring[:1]])
+    return groups if len(groups) > 1 else groups * MIN_AUTO_SHARD_COUNT
 
 
 def _estimate_crossing_s(speed: HolderSpeed) -> float:
@@ -105,14 +108,14 @@ def choose_layout(
     usual_size = microbatch_count * group_size / max(1, max_count)
     estimate_cost = functools.cache(functools.partial(_estimate_cost, stages, usual_size, job))
     scores: dict[Layout, float] = {}
-    for holder_count in range(group_size + 1, max_count + 1):
+    for holder_count in range(QUORUM_SIZE, max_count + 1) if max_count > group_size else ():
         groups = list_groups(holder_count, group_size)
+        work = {tuple(s for s, group in enumerate(groups) if i in group) for i in range(holder_count)}
         # Without an update delay, a holder's two shards would each take a round trip through the pipeline.
-        is_serial_ring = holder_count % group_size and not job.update_delay
-        if is_serial_ring or len(groups) > min(MAX_SHARD_COUNT, microbatch_count):
+        is_serial = max(map(len, work)) > 1 and not job.update_delay
+        if is_serial or len(groups) > min(MAX_SHARD_COUNT, microbatch_count):
             continue
-        work = (tuple(group for group in groups if index in group) for index in range(holder_count))
-        costs = {tuple(map(groups.index, own_groups)): estimate_cost(own_groups) for own_groups in work}
+        costs = {shards: estimate_cost(tuple(groups[shard] for shard in shards)) for shards in work}
         layouts = [Layout(_divide_microbatches(costs, len(groups), microbatch_count), holder_count)]
         if previous is not None and (previous.holder_count, len(previous.sizes)) == (
             holder_count,
