@@ -132,3 +132,8 @@ The code was `6d4ce6ca`, which adds the [changes for new holders](full-size-stal
    A sixth shard cannot help, since ten holders give five, and a slow holder shrinks its shard in all stages. [Other layouts](shard-layouts.md) gain 3 to 9% in a model.
 3. **Latency, at smaller loads.** Two steps are in flight, so the period is at least half of the latency. At 16,384 tokens computed once, that is 4 s, although executors compute only half of
    the time. At 8,192 tokens, the next step's forward passes delay the older step's pieces and sums by up to 0.8 s. With ten shards, the sums arrive late (11% of the time). I took that for the cheapest gain, but [running the older step first is slower](step-latency.md).
+
+## After the work on stalls and latency
+
+[Planned changes](planned-stalls.md), [latency](step-latency.md) and [odd holders](odd-holders.md) gained on 44 machines, but the longest stall is that of the worst of 24 stages, and latency grows with them.
+The questions for 240 machines: do those gains hold, what is the largest load that keeps up, how long does a refresh of 50,000 forecasts take, and how fast is PyTorch on the same machines?
