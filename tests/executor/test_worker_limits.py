@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from livestage.client import Client
-from livestage.client.errors import AccessDeniedError
+from livestage.client.errors import AccessDeniedError, ConflictError
 from livestage.protocol.config_files import load_config
 from livestage.protocol.messages import Role
 from livestage.protocol.nodes import WorkerConfig
@@ -91,6 +91,20 @@ def test_zone_is_drained_and_a_worker_drains_only_itself(cluster):
             with pytest.raises(AccessDeniedError, match="may name only itself"):
                 method(["server-2", "server-3"])
         assert client.cancel_drain(["server-2"]) == []
+    wait_for_worker(cluster, "server-2", lambda worker: worker.role is not Role.RELEASED)
+
+
+@pytest.mark.parametrize("senders", [["operator"], ["self", "operator"], ["operator", "self"]], ids="-".join)
+def test_worker_cannot_cancel_an_operator_drain(cluster, senders):
+    with Client(load_config(cluster.get_config_path("server-2"), WorkerConfig)) as own_client:
+        for sender in senders:
+            (own_client if sender == "self" else cluster.client).drain_workers(["server-2"], 60)
+            cluster.client.wait_for_release(["server-2"], 60)
+        for method in (own_client.cancel_drain, own_client.uncordon_workers):
+            with pytest.raises(ConflictError, match="only an operator can cancel"):
+                method(["server-2"])
+    assert cluster.client.get_drain_statuses(["server-2"])[0].is_released
+    cluster.client.cancel_drain(["server-2"])
     wait_for_worker(cluster, "server-2", lambda worker: worker.role is not Role.RELEASED)
 
 

@@ -356,12 +356,13 @@ class Coordinator:
         is_dry_run: bool,
         callback: ResultCallback[list[DrainStatus]],
         order: CommandOrder = _ARRIVAL_ORDER,
+        kind: DrainKind = DrainKind.OPERATOR,
     ) -> None:
         """Start drains, and answer once they are stored. A second drain keeps the earlier deadline."""
 
         def start_drains(roster: Roster) -> None:
             for name in filter(roster.servers.__contains__, workers):
-                drains.start_drain(roster, roster.servers[name], DrainKind.OPERATOR, timeout_s)
+                drains.start_drain(roster, roster.servers[name], kind, timeout_s)
 
         def drain(leader: Leader, done: ResultCallback[list[DrainStatus]]) -> None:
             _check_workers(leader, workers)
@@ -395,15 +396,22 @@ class Coordinator:
         callback: ResultCallback[tuple[str, ...]],
         order: CommandOrder = _ARRIVAL_ORDER,
         keep_quarantines: bool = False,
+        is_own_request: bool = False,
     ) -> None:
         """Cancel the drain or quarantine of each worker, and return a released one to the fleet.
 
-        `callback` receives those of `workers` that are quarantined afterwards.
+        `callback` receives those of `workers` that are quarantined afterwards. A worker's own request
+        ends neither a quarantine nor an operator's drain, after which the server may be switched off.
         """
 
         def cancel_drains(roster: Roster) -> None:
             for name in filter(roster.servers.__contains__, workers):
-                if not (keep_quarantines and roster.servers[name].member.drain is DrainKind.QUARANTINE):
+                drain = roster.servers[name].member.drain
+                if is_own_request and drain is DrainKind.OPERATOR:
+                    raise ConflictError(
+                        f"an operator has drained {name}, so only an operator can cancel that"
+                    )
+                if not ((keep_quarantines or is_own_request) and drain is DrainKind.QUARANTINE):
                     drains.cancel_drain(roster, roster.servers[name])
 
         def list_quarantined_workers(leader: Leader) -> tuple[str, ...]:

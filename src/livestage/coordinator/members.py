@@ -10,9 +10,13 @@ from livestage.protocol.quorum import get_host
 
 
 class DrainKind(enum.Enum):
-    OPERATOR = "operator"
+    """In the order of precedence: a drain replaces one of an earlier kind."""
+
     SIGNAL = "signal"
     """SIGTERM, which is often a restart, so the stage waits a little for the server's return."""
+    SELF = "self"
+    """A command with the worker's own certificate, which may also cancel it."""
+    OPERATOR = "operator"
     QUARANTINE = "quarantine"
 
 

@@ -37,6 +37,7 @@ from livestage.coordinator.errors import (
     UnavailableError,
 )
 from livestage.coordinator.machine import Coordinator
+from livestage.coordinator.members import DrainKind
 from livestage.coordinator.readiness import MAX_EVIDENCE_WAIT_S, PROBE_OVERDUE_S
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.coordinator.stores.etcd_gateway import validate_endpoints
@@ -373,9 +374,10 @@ class ClusterRoutes:
             deadline = time.monotonic() + PROBE_OVERDUE_S + TIMEOUTS.lag_s
             while evidence.find_problems() and time.monotonic() < deadline:
                 await asyncio.sleep(TICK_INTERVAL_S)
+        kind = DrainKind.SELF if _is_worker(request) else DrainKind.OPERATOR
         statuses: list[DrainStatus] = await await_callback(
             lambda done: self._coordinator.drain_workers(
-                body.workers, body.deadline_s, body.is_dry_run, done, _get_order(request, body)
+                body.workers, body.deadline_s, body.is_dry_run, done, _get_order(request, body), kind
             )
         )
         return await self._create_drain_response(statuses)
@@ -394,10 +396,10 @@ class ClusterRoutes:
     async def _uncordon_workers(self, request: web.Request) -> web.Response:
         body = await parse_json_body(request, api.UncordonRequest)
         _check_own_name(request, body.workers)
-        keep_quarantines = parse_query(request, _UncordonQuery).keep_quarantines or _is_worker(request)
+        keep_quarantines = parse_query(request, _UncordonQuery).keep_quarantines
         quarantined_names: tuple[str, ...] = await await_callback(
             lambda done: self._coordinator.uncordon_workers(
-                body.workers, done, _get_order(request, body), keep_quarantines
+                body.workers, done, _get_order(request, body), keep_quarantines, _is_worker(request)
             )
         )
         return create_json_response(api.UncordonResponse(quarantined_names))

@@ -20,17 +20,17 @@ CATCH_UP_FACTOR = 1.5
 
 
 def start_drain(roster: Roster, server: Server, kind: DrainKind, timeout_s: float | None) -> None:
-    """Start a drain, or shorten a running one. An operator's drain replaces a deadline that has passed."""
-    if kind is DrainKind.OPERATOR:
+    """Start a drain, or shorten a running one. A command replaces a deadline that has passed."""
+    if is_command := kind is not DrainKind.SIGNAL:
         _clear_passed_deadline(roster, server)
     member = server.member
+    drain = max(kind, member.drain or kind, key=list(DrainKind).index)
     if member.role is Role.RELEASED:
-        if kind is DrainKind.OPERATOR:  # The worker may have restarted without having registered.
-            drain = kind if member.drain is DrainKind.SIGNAL else member.drain
+        if is_command:  # The worker may have restarted without having registered.
             roster.update_member(server, None, drain=drain, migration_time=roster.unix_time)
         return
-    if member.drain is None or (member.drain is DrainKind.SIGNAL and kind is DrainKind.OPERATOR):
-        roster.update_member(server, "drain_started", drain=kind)
+    if drain is not member.drain:
+        roster.update_member(server, "drain_started", drain=drain)
     if timeout_s is None:
         return
     deadline = roster.unix_time + timeout_s
@@ -40,7 +40,7 @@ def start_drain(roster: Roster, server: Server, kind: DrainKind, timeout_s: floa
             roster.update_member(
                 server, None, has_signal_deadline=True, operator_deadline=member.drain_deadline
             )
-    is_hidden_by_signal = kind is DrainKind.OPERATOR and member.has_signal_deadline
+    is_hidden_by_signal = is_command and member.has_signal_deadline
     if is_hidden_by_signal and _is_earlier(deadline, member.operator_deadline):
         roster.update_member(server, None, operator_deadline=deadline)
 

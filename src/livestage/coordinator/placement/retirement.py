@@ -144,9 +144,7 @@ def _is_needed_for_shards(leaver: Server, roster: Roster) -> bool:
         or leaver.member.stage in roster.growing_stages
         or any(learner.is_staying for learner in stage.learners)
     )
-    leavers = [
-        s for s in stage.get_live_holders() if s.member.drain in (DrainKind.OPERATOR, DrainKind.SIGNAL)
-    ]
+    leavers = [s for s in stage.get_live_holders() if s.member.drain not in (None, DrainKind.QUARANTINE)]
     leavers.sort(key=lambda s: (s.is_departing, -roster.get_time_left(s), s.member.replica_index))
     return has_replacement and ready_count + leavers.index(leaver) < roster.leading_count
 
