@@ -7,13 +7,15 @@ import time
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from livestage.client import AccessDeniedError, ConflictError
 from livestage.protocol.api import JoinRequest
+from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import TlsConfig, split_address
 from livestage.provisioning.fleet import load_applied_fleet, update_fleet
-from livestage.provisioning.fleet_config import WorkerSettings
+from livestage.provisioning.fleet_config import FleetWorker, WorkerSettings
 from livestage.provisioning.join import JoinedWorker
 from livestage.provisioning.probe import probe_server
 from livestage.provisioning.tokens import JoinToken
@@ -97,11 +99,34 @@ def test_fleet_of_joined_workers_trains_restarts_without_a_token_and_replaces_a_
 
 @pytest.mark.parametrize(
     ("name", "message"),
-    [("server-0", "a worker of the fleet file"), ("coordinator-0", "a coordinator has it")],
+    [
+        ("server-0", "the fleet file has it"),
+        ("operator", "the fleet file has it"),
+        ("coordinator-0", "a coordinator has it"),
+    ],
 )
 def test_token_takes_no_name_of_another_node(cluster, token_path, tmp_path, name, message):
     with pytest.raises(ConflictError, match=message):
         join_fleet(cluster, token_path, name, tmp_path / "data")
+
+
+def test_name_moves_between_a_token_and_the_fleet_file_without_a_restart(cluster, token_path, tmp_path):
+    fleet = load_applied_fleet(cluster.directory)
+    join_fleet(cluster, token_path, "listed", tmp_path / "first")
+    workers = (*fleet.workers, FleetWorker(name="listed", host="127.0.0.1", port=1))
+    update_fleet(cluster.directory, replace(fleet, workers=workers, monitors=("monitor",)))
+    for name in ("listed", "monitor"):
+        with pytest.raises(ConflictError, match="the fleet file has it"):
+            join_fleet(cluster, token_path, name, tmp_path / name)
+    update_fleet(cluster.directory, fleet)
+    assert join_fleet(cluster, token_path, "listed", tmp_path / "listed").has_joined
+
+
+def test_init_accepts_a_fleet_file_without_workers(tmp_path):
+    save_config(job_path := tmp_path / "job.toml", create_job())
+    (fleet_path := tmp_path / "fleet.toml").write_text('coordinators = [{name = "core", host = "127.0.0.1"}]')
+    output = run_command("init", job_path, "--fleet", fleet_path, "--output", tmp_path / "fleet").stdout
+    assert "livestage start" in output and "at least 2 more workers" in output
 
 
 def test_revoked_name_cannot_join_again(cluster, token_path, tmp_path):
@@ -178,7 +203,7 @@ def test_fleet_of_an_earlier_release_gets_an_issuer_from_an_update(cluster):
     (cluster.directory / "nodes" / "coordinator-0" / ISSUER_NAME).unlink()
     with pytest.raises(ConflictError, match="init --update"):
         JoinToken.request(cluster.client, 600)
-    update_fleet(cluster.directory, load_applied_fleet(cluster.directory))
+    assert update_fleet(cluster.directory, load_applied_fleet(cluster.directory)) == ["coordinator-0"]
     assert JoinToken.request(cluster.client, 600).name.startswith("token-")
 
 

@@ -30,4 +30,4 @@ def start_coordinator(
         return
     from livestage.coordinator.process import run_coordinator
 
-    raise typer.Exit(run_coordinator(coordinator_config))
+    raise typer.Exit(run_coordinator(coordinator_config, path))

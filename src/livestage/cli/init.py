@@ -7,6 +7,7 @@ import typer
 
 from livestage.cli.output import show_progress
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.text import format_names
 
 app = typer.Typer()
@@ -78,11 +79,6 @@ def initialize_fleet(
         raise InvalidInputError("JOB.toml is missing: a new fleet needs a job file")
     job = load_config(job_file, JobConfig)
     check_new_fleet(output_directory, fleet)
-    if len(fleet.workers) < 2 * job.stage_count:
-        raise InvalidInputError(
-            f"{fleet_file}: workers has {len(fleet.workers)} entries, but stage_count = {job.stage_count} "
-            f"needs at least {2 * job.stage_count}"
-        )
     with show_progress("Trying each stage") as update_progress:
         from livestage.compute.manifest import build_manifest
 
@@ -96,6 +92,10 @@ def initialize_fleet(
     print("  on each coordinator   livestage coordinator")
     print("  on each worker        livestage worker\n")
     print(f"Then:\n  export LIVESTAGE_CONFIG={files.client_config_path}\n  livestage status")
+    if not fleet.workers:
+        print("  livestage start       (only this once)")
+    if (missing_count := QUORUM_SIZE * job.stage_count - len(fleet.workers)) > 0:
+        print(f"  livestage token       (the job needs at least {missing_count} more workers to join)")
     if job.initial_snapshot is not None:
         print("  livestage recover     (sends initial_snapshot to the workers)")
     print(f"\nKeep {output_directory} private: its authority keys can issue certificates for the fleet.")

@@ -51,8 +51,8 @@ class _Owner(Struct, frozen=True):
     checksum: str
 
 
-def run_coordinator(config: CoordinatorConfig) -> int:
-    """Run until SIGTERM or SIGINT, resign, and return the exit code."""
+def run_coordinator(config: CoordinatorConfig, config_path: Path | None = None) -> int:
+    """Run until SIGTERM or SIGINT, resign, and return the exit code. A join reads `config_path` again."""
     manifest = load_manifest(config.manifest)
     endpoint = next((endpoint for endpoint in config.coordinators if endpoint.name == config.name), None)
     if endpoint is None:
@@ -67,7 +67,7 @@ def run_coordinator(config: CoordinatorConfig) -> int:
         gc.set_threshold(_COLLECTION_THRESHOLD)
         while True:
             install_uploads(Path(config.data_directory))
-            if not run_event_loop(_serve(config, endpoint, manifest, file_system, damage)):
+            if not run_event_loop(_serve(config, config_path, endpoint, manifest, file_system, damage)):
                 return 0
 
 
@@ -115,6 +115,7 @@ async def _collect_garbage_periodically() -> None:
 
 async def _serve(
     config: CoordinatorConfig,
+    config_path: Path | None,
     endpoint: CoordinatorEndpoint,
     manifest: JobManifest,
     file_system: FileSystem,
@@ -161,6 +162,7 @@ async def _serve(
                 config,
                 endpoint.api_address,
                 stop_requested.set,
+                config_path,
             )
         )
         if damage is not None:

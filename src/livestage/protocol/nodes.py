@@ -79,6 +79,8 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     max_pending_batches: Annotated[int, Meta(ge=2)] = 1024
     workers: tuple[NodeName, ...] = ()
     """A job starts by itself once all of them confirm that there is none. If empty, it never does."""
+    clients: tuple[NodeName, ...] = ()
+    """No worker may join under these names or those of `workers`, since a revocation applies to a name."""
     is_added: bool = False
     """The job began without this coordinator, which therefore waits until the store lists it."""
 

@@ -44,11 +44,13 @@ class Credential:
         else:
             self.issue_certificate(authority)
 
-    def update_issuer(self, authority: CertificateAuthority) -> None:
-        """Give a coordinator an issuer of `authority`, unless it has one. Earlier releases wrote none."""
-        if self.role is CertificateRole.COORDINATOR and not has_issuer(self.directory, authority):
-            write_issuer(self.directory, authority)
-            sync_paths([self.directory / ISSUER_NAME, self.directory])
+    def update_issuer(self, authority: CertificateAuthority) -> bool:
+        """Give a coordinator an issuer of `authority`, and return whether it lacked one."""
+        if self.role is not CertificateRole.COORDINATOR or has_issuer(self.directory, authority):
+            return False
+        write_issuer(self.directory, authority)
+        sync_paths([self.directory / ISSUER_NAME, self.directory])
+        return True
 
     def write_trusted(self, authority: CertificateAuthority) -> None:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)

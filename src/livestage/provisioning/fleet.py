@@ -189,9 +189,10 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
                 credential.issue_certificate(authority)
             else:
                 credential.update_files(authority)
-        for credential in list_credentials(directory, fleet):
-            if credential.role is CertificateRole.COORDINATOR and credential.directory.exists():
-                credential.update_issuer(load_authority(directory / AUTHORITY_DIRECTORY))
+        for credential in list_credentials(directory, fleet):  # Earlier releases wrote no issuer.
+            is_present = credential.role is CertificateRole.COORDINATOR and credential.directory.exists()
+            if is_present and credential.update_issuer(load_authority(directory / AUTHORITY_DIRECTORY)):
+                credentials.append(credential)
         for coordinator in added_coordinators:
             writer.write_coordinator(coordinator, initial_snapshot, is_added=True)
         for worker in fleet.workers:
@@ -202,6 +203,8 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
         worker_names = [worker.name for worker in fleet.workers]
         if worker_names != [worker.name for worker in previous.workers]:
             write_worker_list(_get_paths(directory, fleet), worker_names)
+        for path in _get_paths(directory, fleet).coordinator_config_paths.values():
+            _set_config_key(path, "clients", list(fleet.client_names))
         copy_obsolete_keys(directory, [directory / "nodes" / item.name for item in fleet.coordinators])
         if added_coordinators or any(item.authority_name == ETCD_AUTHORITY_DIRECTORY for item in replaced):
             write_etcd_revocation_list(directory, [item.name for item in fleet.coordinators])
@@ -285,8 +288,9 @@ def write_coordinator_list(directory: Path, fleet: FleetConfig) -> None:
 
 
 def _set_config_key(path: Path, key: str, value: object) -> None:
-    if path.exists():  # The node's directory may have been moved to its machine.
-        save_config(path, tomllib.loads(path.read_text()) | {key: value})
+    """The node's directory may have been moved to its machine."""
+    if path.exists() and (document := tomllib.loads(path.read_text())).get(key) != value:
+        save_config(path, document | {key: value})
         sync_paths([path, path.parent])
 
 
@@ -374,6 +378,7 @@ class _NodeWriter:
             listen_host=coordinator.listen_host,
             max_pending_batches=self._fleet.max_pending_batches,
             workers=tuple(worker.name for worker in self._fleet.workers),
+            clients=self._fleet.client_names,
             tls=_RELATIVE_TLS,
             coordinators=self._endpoints,
             store=store,

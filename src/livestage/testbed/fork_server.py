@@ -17,6 +17,7 @@ import time
 import traceback
 from functools import partial
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Literal, NoReturn
 
 import msgspec
@@ -85,7 +86,7 @@ def _run_node(request: SpawnRequest) -> int:
     if request.kind == "worker":
         return run_worker(partial(load_config, request.config_path, WorkerConfig), StartupDrain())
     time.monotonic = inspect.unwrap(time.monotonic)  # A deployed coordinator has no guards for model code.
-    return run_coordinator(load_config(request.config_path, CoordinatorConfig))
+    return run_coordinator(load_config(request.config_path, CoordinatorConfig), Path(request.config_path))
 
 
 def _run_child(request: SpawnRequest, parent_pid: int, parent_descriptors: tuple[int, ...]) -> NoReturn:

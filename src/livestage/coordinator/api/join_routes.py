@@ -1,5 +1,6 @@
 """Handlers that certify keys: of a join token for an operator, and of a worker for a token or for itself."""
 
+import asyncio
 import datetime
 import ssl
 import time
@@ -10,11 +11,13 @@ from aiohttp import web
 from cryptography import x509
 
 from livestage.coordinator.api.http import ApiError, await_callback, create_json_response, parse_json_body
-from livestage.coordinator.errors import ConflictError, NotLeaderError
+from livestage.coordinator.errors import ConflictError, NotLeaderError, UnavailableError
 from livestage.coordinator.leader.enrollment import EnrollmentRequest
 from livestage.coordinator.machine import Coordinator
 from livestage.protocol import api
+from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.revocations import format_key_id
 from livestage.transport.certificates import CertificateAuthority, compute_serial_number, encode_certificates
 from livestage.transport.identity import CertificateRole, parse_identity
@@ -22,8 +25,9 @@ from livestage.transport.issuer import ISSUER_NAME, decode_public_key, load_issu
 
 
 class JoinRoutes:
-    def __init__(self, coordinator: Coordinator) -> None:
+    def __init__(self, coordinator: Coordinator, config_path: Path | None) -> None:
         self._coordinator = coordinator
+        self._config_path = config_path
 
     def list_routes(self) -> list[web.RouteDef]:
         return [web.post("/v1/tokens", self._issue_token), web.post("/v1/join", self._certify_worker)]
@@ -53,8 +57,12 @@ class JoinRoutes:
         if not self._coordinator.is_leader:
             raise NotLeaderError(self._coordinator.get_leader())
         issuer = self._load_issuer()
+        config = await self._read_config() if is_token else self._coordinator.context.config
         enrollment = EnrollmentRequest(
-            body.name, format_key_id(body.name, serial_number), sender if is_token else None
+            body.name,
+            format_key_id(body.name, serial_number),
+            sender if is_token else None,
+            is_listed=body.name in (*config.workers, *config.clients),
         )
         await await_callback(partial(self._coordinator.enroll_worker, enrollment))
         if not is_token and peer["issuer"] == tuple(
@@ -62,6 +70,15 @@ class JoinRoutes:
         ):
             return self._create_response(issuer, None)
         return self._create_response(issuer, issuer.sign_key(public_key, body.name, CertificateRole.WORKER))
+
+    async def _read_config(self) -> CoordinatorConfig:
+        """`init --update` changes the file's names, and the coordinators do not restart for that."""
+        if self._config_path is None:
+            return self._coordinator.context.config
+        try:
+            return await asyncio.to_thread(load_config, self._config_path, CoordinatorConfig)
+        except InvalidInputError as error:
+            raise UnavailableError(str(error)) from None
 
     def _load_issuer(self) -> CertificateAuthority:
         """Read the files for each request, so that a renewal needs no restart."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
+from pathlib import Path
 from typing import Any, cast
 
 from aiohttp import web
@@ -168,6 +169,7 @@ async def serve_api(
     config: CoordinatorConfig,
     address: str,
     request_restart: Callable[[], None] = lambda: None,
+    config_path: Path | None = None,
 ) -> AsyncIterator[None]:
     """Serve the API on `address` while the context is open."""
     notifier = ChangeNotifier(coordinator)
@@ -183,7 +185,7 @@ async def serve_api(
     application.add_routes(ClusterRoutes(coordinator, config, notifier, probes, validations).list_routes())
     application.add_routes(StartRoutes(coordinator).list_routes())
     application.add_routes(BackupRoutes(coordinator, request_restart).list_routes())
-    application.add_routes(JoinRoutes(coordinator).list_routes())
+    application.add_routes(JoinRoutes(coordinator, config_path).list_routes())
     log_routes = LogRoutes(coordinator, config, keeper)
     application.add_routes(log_routes.list_routes())
     history_routes = HistoryRoutes(coordinator, history, validations)

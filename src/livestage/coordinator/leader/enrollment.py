@@ -20,6 +20,8 @@ class EnrollmentRequest(NamedTuple):
 
     Every replaced key is revoked, so a valid one is newer than the stored one, as after a restore.
     """
+    is_listed: bool
+    """Whether a worker or a client of the fleet file has `name`."""
 
 
 def request_enrollment(request: EnrollmentRequest, leader: Leader, callback: ResultCallback[None]) -> None:
@@ -57,8 +59,11 @@ def _find_refusal(request: EnrollmentRequest, leader: Leader) -> str | None:
     if context.coordinator_set.find_endpoint(name) is not None:
         return "a coordinator has it"
     has_unknown_key = request.token and worker and name not in map(get_revoked_name, settings.revoked)
-    if previous is None and (name in context.config.workers or has_unknown_key):
-        return "a worker of the fleet file has it. Choose another name, or use `livestage init --reissue`"
+    if request.is_listed or (previous is None and has_unknown_key):
+        return (
+            "a worker or client of the fleet file has it. Choose another name, or remove it with "
+            "`livestage init --update`, and copy coordinator.toml and obsolete-keys.toml to each coordinator"
+        )
     if request.token and (name in leader.fleet.registrations or (worker is not None and worker.is_live)):
         return "a live worker has it. Stop that worker, or choose another name"
     if previous is not None and len(settings.revoked) >= MAX_REVOKED_COUNT:
