@@ -8,7 +8,8 @@ import msgspec
 import pytest
 
 from livestage.protocol.messages import Role
-from livestage.worker.drain_schedule import compute_drain_lead
+from livestage.protocol.revisions import create_revision
+from livestage.worker.drain_schedule import DrainSchedule, compute_drain_lead
 from tests.simulation.settings import SLOW_COPIES
 from tests.simulation.simulation import STALL_LIMIT_S, Simulation, create_simulation
 
@@ -24,6 +25,20 @@ def set_shared_hours(simulation: Simulation, nodes, **changes) -> float:
         node.unix_offset_s = offset_s
         worker.set_config(msgspec.structs.replace(config, unavailable_hours=(period,), time_zone="UTC"))
     return start - offset_s
+
+
+def test_lead_follows_the_state_sizes_of_a_revision():
+    with create_simulation(0, SLOW_COPIES) as simulation:
+        simulation.warm_up()
+        manifest, worker = simulation.cluster.manifest, simulation.cluster.get_holders(0)[0].process.machine
+    config = msgspec.structs.replace(
+        worker.machine._config, unavailable_hours=("00:10-01:00",), time_zone="UTC"
+    )
+    schedule = DrainSchedule(config, manifest, None)
+    assert schedule.find_request(0, unix_time=0) is None
+    revised = msgspec.structs.replace(manifest, revision=1, grown_state_sizes=(1, 1_500_000_000))
+    schedule.set_revision(create_revision(manifest, revised))
+    assert schedule.find_request(1, unix_time=1).timeout_s == 599
 
 
 @pytest.mark.parametrize("leaver_count", [1, 4])

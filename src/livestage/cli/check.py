@@ -234,6 +234,7 @@ def _write_job(source_path: Path, config: "JobConfig", item: "Recommendation | N
         document.setdefault("options", {})["batch_rows"] = item.row_count
     header = (
         f"# From `livestage check`: {item.row_count} rows a batch take about {item.estimate.step_s:.3g} s.\n"
+        "# The model was only timed. `livestage check` without --servers tests it with these settings.\n"
     )
     path.write_text(header + tomli_w.dumps(document | item.settings), "utf-8")
 

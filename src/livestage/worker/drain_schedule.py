@@ -4,6 +4,8 @@ import math
 
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import WorkerConfig
+from livestage.protocol.records import Revision
+from livestage.protocol.revisions import apply_revision
 from livestage.storage.unavailable_hours import UnavailableHours
 from livestage.worker.actions import DrainRequested
 
@@ -24,20 +26,26 @@ def compute_drain_lead(config: WorkerConfig, manifest: JobManifest) -> float:
     if config.drain_lead_s is not None:
         return config.drain_lead_s
     link_mbps = min(PLANNED_LINK_MBPS, config.max_bandwidth_mbps or math.inf)
-    state_bytes = max(stage.state_bytes for stage in manifest.stages)
+    state_bytes = max(manifest.state_sizes)
     return MIN_LEAD_S + LEAD_COPY_COUNT * state_bytes * 8e-6 / link_mbps
 
 
 class DrainSchedule:
-    def __init__(self, config: WorkerConfig, manifest: JobManifest) -> None:
-        self._manifest = manifest
+    def __init__(self, config: WorkerConfig, manifest: JobManifest, revision: Revision | None) -> None:
+        self._initial_manifest, self._revision = manifest, revision
+        self._manifest = apply_revision(manifest, revision)
         self._deadline: float | None = None
         self.set_config(config)
 
     def set_config(self, config: WorkerConfig) -> None:
         self._hours = UnavailableHours(config.unavailable_hours, config.time_zone)
-        self._lead_s = compute_drain_lead(config, self._manifest)
+        self._config = config
         self._check_time = -math.inf
+
+    def set_revision(self, revision: Revision | None) -> None:
+        """A revision can change the stages' sizes."""
+        if revision != self._revision:
+            self._revision, self._manifest = revision, apply_revision(self._initial_manifest, revision)
 
     def find_request(self, now: float, unix_time: float) -> DrainRequested | None:
         """Return a request if the drain must start or end, or if its deadline has become earlier."""
@@ -45,7 +53,7 @@ class DrainSchedule:
             return None
         self._check_time = now + CHECK_INTERVAL_S
         timeout_s = self._hours.find_time_until_start(unix_time)
-        if timeout_s is None or timeout_s > self._lead_s:
+        if timeout_s is None or timeout_s > compute_drain_lead(self._config, self._manifest):
             was_draining, self._deadline = self._deadline is not None, None
             return DrainRequested(REASON, None) if was_draining else None
         if self._deadline is not None and now + timeout_s > self._deadline - CHECK_INTERVAL_S:

@@ -58,7 +58,7 @@ class Worker:
         self._executor: SupervisedExecutor | None = None
         self._queue_task = queue_task
         self._trace = TraceRecorder()
-        self._schedule = DrainSchedule(config, manifest)
+        self._schedule = DrainSchedule(config, manifest, revision)
         self._inference = InferenceServer(environment, self.machine, installations, self.handle_event)
 
     @property
@@ -114,6 +114,8 @@ class Worker:
     def _handle_tick(self) -> None:
         environment = self._environment
         environment.call_later(TIMEOUTS.tick_s, self._handle_tick)
+        if (view := self.machine.view) is not None:
+            self._schedule.set_revision(view.revision)
         if request := self._schedule.find_request(environment.get_time(), environment.get_unix_time()):
             self.handle_event(request)
         self.handle_event(actions.Ticked())
