@@ -1,5 +1,6 @@
 """The processes of one machine: a worker, or a coordinator with its etcd member."""
 
+import collections
 import contextlib
 import os
 import secrets
@@ -85,10 +86,7 @@ class Node:
             self._send_signal(signal.SIGCONT)
 
     def read_usage(self) -> linux.ResourceUsage:
-        groups = linux.list_process_groups()
-        return linux.read_resource_usage(
-            [pid for item in self._processes for pid in groups.get(item.pid, ())]
-        )
+        return linux.read_resource_usage(self._list_pids())
 
     def read_cpu_times(self) -> tuple[float, float]:
         """Return the CPU seconds of all processes, and of the livestage process alone."""
@@ -111,10 +109,21 @@ class Node:
         contents = inspect_worker_disk(self._name, self._data_directory, 0.0)
         return {"kind": "disk", "node": self._name, "boot_id": boot_id, "contents": contents}
 
+    def _list_pids(self) -> list[int]:
+        """Follow the children, since a worker's executors are in a session of their own."""
+        children = collections.defaultdict(list)
+        for path in (Path("/proc", name, "stat") for name in os.listdir("/proc") if name.isdigit()):
+            with contextlib.suppress(OSError):
+                children[int(path.read_text().rpartition(")")[2].split()[1])].append(int(path.parent.name))
+        pids = [process.pid for process in self._processes if process.returncode is None]
+        for pid in pids:
+            pids += children[pid]
+        return pids
+
     def _send_signal(self, signal_number: int) -> None:
-        for process in self._processes:
+        for pid in self._list_pids():
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal_number)
+                os.kill(pid, signal_number)
 
     def _start_process(self, arguments: list[str], directory: Path | None = None) -> subprocess.Popen[bytes]:
         process = subprocess.Popen(
