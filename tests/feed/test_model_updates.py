@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from typer.testing import CliRunner
 
-from livestage.cli import feed
+from livestage.cli import feed, feed_restart
 from livestage.client.errors import UnavailableError
 from livestage.compute.sources import MODEL_CODE_PROBE, compute_code_digest, describe_library
 from livestage.protocol.batches import encode_batch
@@ -104,6 +104,23 @@ def test_running_feed_applies_an_update_of_log_scale(spool, run_feed, options):
         == linear.list_tensors()[:2] + logarithmic.list_tensors()[2:]
         != linear.list_tensors()
     )
+
+
+@pytest.mark.parametrize("offset", [0, 500])
+def test_feed_drops_the_options_of_a_revision_that_a_restore_has_lost(run_feed, monkeypatch, offset):
+    """With offset 500, the restored job has another revision with the lost one's number."""
+
+    def restore_job():
+        client._manifests.pop()
+        if offset:
+            client.update_job(create_offset_job(offset))
+
+    client = FakeClient(create_offset_job(0))
+    client.update_job(create_offset_job(1000))
+    client.actions[2], client.get_status = restore_job, lambda *_: SimpleNamespace(tail=2)
+    monkeypatch.setattr(feed_restart, "create_client", lambda *_: contextlib.nullcontext(client))
+    run_feed(client)
+    assert client.list_values() == [*range(2000, 2008), *range(offset + 1008, offset + 1016)]
 
 
 def test_batch_whose_reply_is_lost_during_an_update_is_submitted_once(run_feed):

@@ -25,7 +25,7 @@ def restart_after_restore(command: Callable[..., None]) -> Callable[..., None]:
             except JobRestoredError:
                 if source == "-" or Path(source).is_fifo():  # It cannot repeat its rows.
                     raise
-                print_notice("the job has lost acknowledged batches. The feed continues once it is restored")
+                print_notice("the job has lost acknowledged data. The feed continues once it is restored")
                 deadline = compute_deadline(arguments["timeout"])
                 with create_client(arguments["config"], arguments["timeout"]) as client:
                     # On empty disks the job starts again, and a batch would begin a second history.

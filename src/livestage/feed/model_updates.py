@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 
 from livestage.feed.batcher import Batcher
+from livestage.feed.submission import JobRestoredError
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.hash_seed import check_hash_seed
 from livestage.protocol.job import JobConfig, JobManifest
@@ -59,6 +60,11 @@ def _blame_model_code(manifest: JobManifest) -> Iterator[None]:
         raise ModelCodeError(f"the model of revision {revision} does not load: {error}") from error
 
 
+def _get_model_identity(manifest: JobManifest) -> tuple[object, ...]:
+    """A restored job can give the number of a lost revision to another one."""
+    return manifest.config.model, manifest.config.options, manifest.fingerprint
+
+
 @dataclass
 class ModelTracker:
     """Gives `batcher` the job's model when an update has changed that or its options."""
@@ -75,8 +81,14 @@ class ModelTracker:
     def refresh_model(self, timeout_s: float) -> bool:
         """Return whether the job has a new revision. Raises `ModelCodeError` if the code has changed."""
         earlier, current = self._manifest, self._get_manifest(timeout_s)
-        if (current.revision or 0) <= (earlier.revision or 0):
+        number, earlier_number = current.revision or 0, earlier.revision or 0
+        if number == earlier_number and _get_model_identity(current) == _get_model_identity(earlier):
             return False
+        if number <= earlier_number:
+            raise JobRestoredError(
+                f"the job no longer has revision {earlier_number}, whose model builds this feed's batches. "
+                "Run the feed again once the job is restored"
+            )
         check_model_code(current, earlier)
         self._manifest, job = current, current.config
         if (job.model, job.options) != (earlier.config.model, earlier.config.options):

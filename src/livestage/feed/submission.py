@@ -24,7 +24,7 @@ SUBMIT_ATTEMPT_TIMEOUT_S = 5.0
 
 
 class JobRestoredError(ConflictError):
-    """The job no longer has batches that it had acknowledged to this process."""
+    """The job no longer has batches or a revision that it had reported to this process."""
 
 
 class BatchReceiver(Protocol):
