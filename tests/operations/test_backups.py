@@ -1,5 +1,6 @@
 """`livestage backup` and `livestage restore`, on real clusters."""
 
+import contextlib
 import os
 import subprocess
 
@@ -19,6 +20,7 @@ from livestage.testbed.cluster import LocalCluster
 from tests.commands import ROOT, build_command, read_json, run_command
 from tests.feed.s3_server import requires_s3, run_s3_server
 from tests.operations.helpers import commit_batches, create_batch, create_job
+from tests.provisioning.joining import run_joined_workers, write_token
 
 pytestmark = pytest.mark.cluster
 
@@ -67,8 +69,14 @@ def test_job_survives_the_loss_of_every_disk_and_a_new_split_and_trains_each_row
             file.writelines(f"{row},{row % 3}\n" for row in rows)
 
     append_rows(1, 6)
-    with LocalCluster(tmp_path / "cluster", job, 6, store="etcd") as cluster:
+    with (
+        LocalCluster(tmp_path / "cluster", job, 0, store="etcd") as cluster,
+        contextlib.ExitStack() as workers,
+    ):
         client = cluster.client
+        run_command("start", cluster=cluster)
+        token_path = write_token(cluster, tmp_path / "token")
+        workers.enter_context(run_joined_workers(cluster, token_path, 6, tmp_path / "lost-disks"))
         command = build_command(
             "feed", source, "--follow", "--state-directory", tmp_path / "feed", cluster=cluster
         )
@@ -88,8 +96,10 @@ def test_job_survives_the_loss_of_every_disk_and_a_new_split_and_trains_each_row
                 client.wait_for_commit(16, 60)
                 assert "up to 16" in run_command("restore", url, cluster=cluster, exit_code=1).stderr
 
+                workers.close()
                 cluster.restart_with_empty_disks()
-                cluster.wait_for_holders()
+                run_command("start", cluster=cluster)
+                workers.enter_context(run_joined_workers(cluster, token_path, 6, tmp_path / "new-disks"))
                 append_rows(17, 20)
                 assert (
                     "run `livestage restore`"

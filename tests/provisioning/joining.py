@@ -35,9 +35,23 @@ def run_process(command, log_path, **options):
             process.kill()
 
 
-def run_joined_worker(cluster, token_path, name, data_directory):
-    command = build_command(*list_join_arguments(cluster, token_path, name, data_directory))
+def run_joined_worker(cluster, token_path, name, data_directory, *options):
+    command = build_command(*list_join_arguments(cluster, token_path, name, data_directory), *options)
     return run_process(command, cluster.log_directory / f"{name}.log")
+
+
+@contextlib.contextmanager
+def run_joined_workers(cluster, token_path, count, directory):
+    """Join on new disks in `directory`. Idle executors would starve behind this host's other processes."""
+    directory.mkdir()
+    (settings_path := directory / "worker.toml").write_text('priority = "normal"\n')
+    with contextlib.ExitStack() as stack:
+        for name in (f"cabinet-{index}" for index in range(count)):
+            stack.enter_context(
+                run_joined_worker(cluster, token_path, name, directory / name, "--config", settings_path)
+            )
+        cluster.wait_for_status(lambda status: sum(item.is_live for item in status.workers) == count, 120)
+        yield
 
 
 def wait_for_worker(cluster, name, predicate=lambda worker: worker.is_live):

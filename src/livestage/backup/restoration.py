@@ -200,10 +200,13 @@ def _create_values(client: Client, backup: Backup, reports: Reports) -> dict[str
     if schema.COORDINATORS_KEY in values or any(
         {*item.coordinators} != {*endpoints} for item in reports.values()
     ):
-        version = schema.decode_value(
-            values, schema.COORDINATORS_KEY, CoordinatorSet, CoordinatorSet()
-        ).version
-        coordinator_set = replace(CoordinatorSet.from_config(endpoints), version=version + 1)
+        stored = schema.decode_value(values, schema.COORDINATORS_KEY, CoordinatorSet, CoordinatorSet())
+        coordinator_set = replace(
+            CoordinatorSet.from_config(endpoints),
+            version=stored.version + 1,
+            # An earlier coordinator's configuration still lists the removed etcd members.
+            store_endpoints=stored.store_endpoints if {*stored.endpoints} == {*endpoints} else (),
+        )
         values[schema.COORDINATORS_KEY] = schema.encode_value(coordinator_set)
     positions = sorted({item.position for report in reports.values() for item in report.empty_witnesses})
     lineage = schema.decode_lineage(values).add_abandoned_terms(
