@@ -18,6 +18,7 @@ from livestage.provisioning.coordinator_change import CoordinatorChange
 from livestage.provisioning.etcd_config import ETCD_JOIN_CONFIG_NAME, ETCD_REVOCATION_LIST_NAME
 from livestage.provisioning.fleet import FLEET_NAME, FleetConfig, FleetCoordinator
 from livestage.testbed.cluster import LocalCluster
+from tests.commands import run_command
 from tests.operations.helpers import Producer, commit_batches, create_job
 from tests.provisioning.test_coordinator_revocation import list_accepted_keys
 
@@ -102,9 +103,19 @@ def test_add_remove_the_leader_and_move_while_training(tmp_path):
         assert producer.steps == list(range(first_step + 1, producer.steps[-1] + 1))
         with cluster.create_client() as client:
             assert {endpoint.name for endpoint in client.config.coordinators} == names
-    for read_names, is_majority in ((names - {stopped_name}, True), ({removed_name, moved_name}, False)):
-        job = StoppedJob([cluster.get_data_directory(name) for name in read_names], 3)
-        assert (job.find_gap() is None) == is_majority
+        run_command("backup", tmp_path / "backups", cluster=cluster)
+        cluster.kill_nodes(cluster.node_names)
+        for read_names, is_majority in ((names - {stopped_name}, True), ({removed_name, moved_name}, False)):
+            job = StoppedJob([cluster.get_data_directory(name) for name in read_names], 3)
+            assert (job.find_gap() is None) == is_majority
+
+        # Only one of the first three etcd members remains at its address.
+        cluster.coordinator_names.remove(removed_name)
+        cluster.node_names.remove(removed_name)
+        cluster.restart_with_empty_disks()
+        run_command("restore", tmp_path / "backups", cluster=cluster)
+        assert commit_batches(cluster.client, 1) == producer.steps[-1] + 1
+        wait_for_coordinators(cluster, names)
 
 
 def test_unsafe_change_is_refused_and_an_unfinished_one_can_be_undone(tmp_path):

@@ -156,7 +156,10 @@ def _wait_for_nodes(client: Client, backup: Backup) -> tuple[Reports, list[str]]
         if not waiting and (not absent_workers or elapsed_s > TIMEOUTS.trend_s):
             return reports, sorted(absent_workers)
         if waiting and elapsed_s > (client.timeout_s or TIMEOUTS.absence_s):
-            raise UnavailableError(f"{format_names(waiting)} cannot read the metadata store; start etcd")
+            raise UnavailableError(
+                f"{format_names(waiting)} cannot read the metadata store; start etcd, and check that "
+                "store.endpoints in coordinator.toml lists its current members"
+            )
         time.sleep(POLL_INTERVAL_S)
 
 

@@ -49,6 +49,10 @@ def write_etcd_config(
         existing = _read_settings(path) if (path := directory / name).exists() else {}
         kept = {key: value for key, value in existing.items() if not _is_membership_key(key)}
         _write_settings(path, contents | kept)
+    return create_etcd_store(member, members)
+
+
+def create_etcd_store(member: FleetCoordinator, members: Sequence[FleetCoordinator]) -> StoreConfig:
     nearest_first = sorted(members, key=lambda other: other is not member)
     endpoints = tuple(other.etcd_client_url for other in nearest_first)
     return StoreConfig(kind="etcd", endpoints=endpoints, tls=get_tls_paths(Path(), ETCD_CLIENT_PREFIX))

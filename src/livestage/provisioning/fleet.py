@@ -24,7 +24,12 @@ from livestage.provisioning.credentials import (
     list_credentials,
     list_removed_credentials,
 )
-from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, write_etcd_config, write_etcd_member_list
+from livestage.provisioning.etcd_config import (
+    ETCD_CONFIG_NAME,
+    create_etcd_store,
+    write_etcd_config,
+    write_etcd_member_list,
+)
 from livestage.provisioning.etcd_revocations import (
     revoke_etcd_keys,
     write_etcd_revocation_list,
@@ -272,12 +277,17 @@ def write_coordinator_list(directory: Path, fleet: FleetConfig) -> None:
     """Set the coordinators in the files of workers, operators and etcd, and keep their other keys.
 
     A coordinator's own list stays: it applies only to a copy of the store from before the first change.
+    Its etcd endpoints change, since a restore on empty disks has no stored ones.
     """
     paths = _get_paths(directory, fleet)
     endpoints = [coordinator.get_endpoint() for coordinator in fleet.coordinators]
     client_paths = [directory / name / "client.toml" for name in fleet.client_names]
     for path in (*client_paths, *paths.worker_config_paths.values()):
         _set_config_key(path, "coordinators", endpoints)
+    for coordinator in fleet.coordinators if fleet.has_own_etcd else ():
+        if (path := paths.coordinator_config_paths[coordinator.name]).exists():
+            urls = create_etcd_store(coordinator, fleet.coordinators).endpoints
+            _set_config_key(path, "store", tomllib.loads(path.read_text())["store"] | {"endpoints": urls})
     etcd_directories = [path.parent for path in paths.etcd_config_paths.values() if path.exists()]
     for etcd_directory in etcd_directories:
         write_etcd_member_list(etcd_directory, fleet.coordinators)
