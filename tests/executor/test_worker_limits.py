@@ -1,8 +1,6 @@
 """A worker process gives way to other workloads, reloads its limits, and asks for its own drain."""
 
-import json
 import os
-import signal
 import subprocess
 from pathlib import Path
 
@@ -17,7 +15,8 @@ from livestage.storage.io_priority import IDLE_IO_PRIORITY, get_io_priority
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
 from tests.executor.model import create_batch, create_job
-from tests.executor.processes import list_children, wait_until
+from tests.executor.processes import list_children
+from tests.operations.helpers import reload_config
 from tests.provisioning.joining import wait_for_worker
 
 pytestmark = pytest.mark.cluster
@@ -34,19 +33,6 @@ def train_step(cluster):
     step = cluster.client.get_status().head + 1
     cluster.client.submit_batch(create_batch(step), "test", step)
     cluster.wait_for_step(step)
-
-
-def reload_config(cluster, name, **fields):
-    """Return the log's event. The signal goes to all of the worker's processes."""
-
-    def list_events():
-        lines = cluster.get_log_path(name).read_text().split("\n")[:-1]
-        return [json.loads(line) for line in lines if '"config_reload' in line]
-
-    count = len(list_events())
-    cluster.configure_worker(name, **fields)
-    os.killpg(cluster.get_pid(name), signal.SIGHUP)
-    return wait_until(lambda: list_events()[count:])[0]
 
 
 def find_executor(cluster, name):

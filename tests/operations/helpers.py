@@ -1,6 +1,9 @@
 """A small job, a background producer, and raw API requests."""
 
 import http.client
+import json
+import os
+import signal
 import socket
 import threading
 import time
@@ -33,6 +36,19 @@ def commit_batches(client, count, producer="test"):
     first = client.get_last_sequence(producer) + 1
     steps = [client.submit_batch(create_batch(n), producer, n) for n in range(first, first + count)]
     return client.wait_for_commit(steps[-1], 60).step
+
+
+def reload_config(cluster, name, **fields):
+    """Return the log's event. The signal goes to all of the worker's processes."""
+
+    def list_events():
+        lines = cluster.get_log_path(name).read_text().split("\n")[:-1]
+        return [json.loads(line) for line in lines if '"config_reload' in line]
+
+    count = len(list_events())
+    cluster.configure_worker(name, **fields)
+    os.killpg(cluster.get_pid(name), signal.SIGHUP)
+    return cluster.wait_until(lambda: list_events()[count:])[0]
 
 
 def open_connection(tls, endpoint):

@@ -16,7 +16,7 @@ from livestage.provisioning.fleet_config import WorkerSettings
 from livestage.replay.splits import open_converter
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
-from tests.operations.helpers import Producer, commit_batches, create_job
+from tests.operations.helpers import Producer, commit_batches, create_job, reload_config
 
 pytestmark = pytest.mark.cluster
 
@@ -143,7 +143,7 @@ def test_new_tensors_need_the_option_and_none_is_lost(tmp_path):
         assert_replay_equals_export(cluster, tmp_path)
 
 
-def test_split_whose_stage_exceeds_max_disk_mb_is_refused(tmp_path):
+def test_split_whose_stage_exceeds_max_disk_mb_is_refused_until_a_reload(tmp_path):
     job = create_job(stage_count=3)
     largest_bytes = max(stage.state_bytes for stage in build_manifest(job).stages)
     settings = WorkerSettings(max_disk_mb=2.3 * largest_bytes / 1e6)
@@ -152,3 +152,8 @@ def test_split_whose_stage_exceeds_max_disk_mb_is_refused(tmp_path):
         commit_batches(cluster.client, 1)
         assert "max_disk_mb" in run_command("update", job_file, cluster=cluster, exit_code=1).stderr
         commit_batches(cluster.client, 1)
+        for name in cluster.worker_names:
+            assert reload_config(cluster, name, max_disk_mb=10)["changed"] == ["max_disk_mb"]
+        run_command("update", job_file, cluster=cluster)
+        event = reload_config(cluster, cluster.get_holders(0)[0], max_disk_mb=settings.max_disk_mb)
+        assert "max_disk_mb" in event["error"]

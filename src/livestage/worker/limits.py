@@ -9,6 +9,7 @@ from livestage.executor.installations import TemplateInstallations
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import MAX_CORE_COUNT, WorkerConfig
+from livestage.protocol.revisions import apply_revision
 from livestage.storage.unavailable_hours import UnavailableHours
 from livestage.transport.environment import AsyncioEnvironment
 from livestage.worker.driver import Worker
@@ -58,8 +59,6 @@ class ConfigReloader:
         self._manifest = manifest
         self._installations = installations
         self._keys = RELOADED_KEYS
-        if find_disk_limit_problem(config, manifest):  # That refusal lasts until a restart.
-            self._keys -= {"max_disk_mb"}
 
     def apply_config(self, config: WorkerConfig, worker: Worker, environment: AsyncioEnvironment) -> None:
         """Call it on the event loop, with the result of `prepare_config`."""
@@ -75,8 +74,11 @@ class ConfigReloader:
         """Read and check the file, and set the executors' core count. It blocks."""
         config = self._read_config()
         UnavailableHours(config.unavailable_hours, config.time_zone)
-        if problem := find_disk_limit_problem(config, self._manifest):
+        manifest = apply_revision(self._manifest, self._installations.current)
+        if problem := find_disk_limit_problem(config, manifest):
             raise InvalidInputError(problem)
+        is_refusing = find_disk_limit_problem(self.config, manifest)  # That lasts until a restart.
+        self._keys = RELOADED_KEYS - {"max_disk_mb"} if is_refusing else RELOADED_KEYS
         if (core_count := resolve_core_count(config, self._manifest)) > MAX_CORE_COUNT:
             raise InvalidInputError(f"core_count = {core_count}: expected at most {MAX_CORE_COUNT}")
         self._installations.set_core_count(core_count)

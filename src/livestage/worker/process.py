@@ -61,13 +61,13 @@ def run_worker(
         resolve_core_count(config, manifest),
         read_revision(file_system),
         partial(write_revision, file_system),
-        partial(find_disk_limit_problem, config),
+        lambda revised: find_disk_limit_problem(reloader.config, revised),
         has_idle_priority=config.priority == "idle",
     )
     with contextlib.closing(installations), lock_directory(data_directory):
+        reloader: ConfigReloader = ConfigReloader(config, read_config, manifest, installations)
         refusal = installations.find_refusal(installations.current)
         gc.freeze()  # Keeps the imported modules out of every full collection.
-        reloader = ConfigReloader(config, read_config, manifest, installations)
         run_event_loop(
             _serve(
                 reloader, manifest, file_system, installations, refusal, start_time, startup_drain, services
