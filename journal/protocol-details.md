@@ -214,7 +214,7 @@ and a record leaves the metadata store only when a majority has it on disk.
 
 Every coordinator also keeps a copy of the metadata store on its disk. A transaction *takes effect* when the store has
 applied it, a majority of the copies has it, and either the remaining coordinators have it too or a worker has stored its
-witness. Only then is it acknowledged or shown in a view. Every worker gets a new witness each second, or up to every 10 s in a fleet of over 100, and reports it to
+witness. Only then is it acknowledged or shown in a view. Every worker gets a new witness each second, or up to every 10 s in a fleet of over 100, each with its own phase. (Without phases, all 300 workers got it together, and a transaction had one to eight witnesses for up to 3 s.) It reports the witness to
 all coordinators. A coordinator that has started neither counts nor answers until it has heard the workers and has all that
 anyone witnessed. A candidate writes its copy with its term, which also rebuilds a store that was lost or rolled back.
 

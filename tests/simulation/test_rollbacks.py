@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 
 from livestage.coordinator import schema
+from livestage.coordinator.consensus import witnesses
 from livestage.coordinator.consensus.lineage import Lineage
 from livestage.coordinator.consensus.replicated_store import ReplicatedStore
 from livestage.coordinator.consensus.start_gate import StartGate
@@ -96,6 +97,34 @@ def test_only_witness_of_the_last_transaction_may_return_after_the_other_workers
         simulation.scheduler.call_later(2, cluster.start_node, last)
         simulation.scheduler.run_for(10)
         heal_and_require_progress(simulation, "old_image")
+
+
+@pytest.mark.parametrize("delay_s", [0, 2, 4])
+def test_large_fleet_notices_a_rollback_without_the_first_witnesses(
+    monkeypatch: pytest.MonkeyPatch, delay_s: float
+) -> None:
+    """As with 600 workers, each gets a periodic witness every 6 s. Only those reach the survivors."""
+    monkeypatch.setattr(witnesses, "MAX_PERIODIC_WITNESSES_PER_S", 4)
+    with start_job(Settings(server_count=24)) as (simulation, store):
+        cluster, scheduler = simulation.cluster, simulation.scheduler
+        *survivors, _ = cluster.workers
+        fault = drop_messages(simulation, StoreWitness)
+        fault.matches = lambda message: isinstance(message, StoreWitness) and message.is_awaited
+        fault.receivers = frozenset(node.name for node in survivors)
+        scheduler.run_for(6 + delay_s)
+        images = {node: node.disk.copy_durable() for node in cluster.coordinators}
+        backup, tail = dict(cluster.store.values), len(simulation.history.batches)
+        wait_for_setup(simulation, lambda: len(simulation.history.batches) > tail, "a batch")
+        scheduler.run_for(1.2)
+        for node in (*cluster.coordinators, *cluster.workers):
+            cluster.kill_node(node, is_power_loss=True)
+        store.restore_backup(backup)
+        for node, image in images.items():
+            cluster.replace_disk(node, image)
+        for node in (*cluster.coordinators, *survivors):
+            cluster.start_node(node)
+        scheduler.run_for(10)
+        assert_refusal(simulation, "acknowledged data is missing")
 
 
 def test_follower_that_cannot_catch_up_from_the_store_gets_the_leaders_copy() -> None:

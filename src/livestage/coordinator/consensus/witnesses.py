@@ -14,6 +14,7 @@ include more than a majority:
 A witness that the copy's key does not verify stays in this process's memory. It is never stored or forwarded.
 """
 
+import zlib
 from collections.abc import Callable
 
 from livestage.coordinator import schema
@@ -27,7 +28,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import NO_WITNESS, Position, Witness, describe_witness
 
 WITNESS_COUNT = 8
-"""How many workers get a witness that a transaction waits for. All others get one each second."""
+"""How many workers get a witness that a transaction waits for. The others get periodic ones."""
 MAX_PERIODIC_WITNESSES_PER_S = 100
 """A larger fleet's workers take turns, since each witness also changes a heartbeat."""
 STRAGGLER_TIMEOUT_S = 0.02
@@ -124,8 +125,11 @@ class Witnesses:
         now_time, deadlines = self._context.get_time(), self._send_deadlines
         is_tracked = worker in deadlines or len(deadlines) < MAX_REGISTRATION_COUNT
         if is_tracked and now_time >= deadlines.get(worker, now_time) and witness < self._copy.confirmed:
-            interval_s = min(TIMEOUTS.trend_s, self._peers.count_workers() / MAX_PERIODIC_WITNESSES_PER_S)
-            deadlines[worker] = now_time + max(TIMEOUTS.silence_s, interval_s)
+            round_s = self._peers.count_workers() / MAX_PERIODIC_WITNESSES_PER_S
+            interval_s = min(TIMEOUTS.trend_s, max(TIMEOUTS.silence_s, round_s))
+            # Each has its own phase, so that some worker gets every transaction's witness within a second.
+            turn_s = (zlib.crc32(worker.encode()) / 2**32 - now_time / interval_s) % 1 * interval_s
+            deadlines[worker] = now_time + max(TIMEOUTS.silence_s, turn_s)
             self._context.environment.send(worker, StoreWitness(self._copy.confirmed, is_awaited=False))
 
     def wait_for_witness(self, witness: Witness, callback: Callable[[], None]) -> None:
