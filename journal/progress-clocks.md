@@ -101,6 +101,9 @@ The step's time in the simulator, with two holders and no spare:
 **Cost.** The last two rows. No rule avoids it: a restart at 20 s ends a second hang in time, and costs a call of 35 s its progress. P4 promises the first, and nothing for a batch that takes
 over three times the usual step. With a third holder, the commit does not wait for the one that restarts.
 
+**A batch with many slow calls.** Each restart begins the step again, so the constant interval first doubled the whole step: eight calls of 12 s took 183 s, and 106 s under the first rule.
+Once another holder's slow call has returned, the interval is therefore three times the step's slow time so far, which gives 106 s again. A hang later in such a step waits that long.
+
 **What failed.** Each restart counted as a failed attempt, whose retry delay grew past 1 s. The watchdog took that idle time for the call's return, both holders restarted, and a call of 75 s never ended.
 
 ## A refusal

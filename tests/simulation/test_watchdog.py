@@ -114,7 +114,8 @@ def delay_forward_passes(executor: SimulatedExecutor, step: int, delays_s: Delay
 
 def measure_delayed_step(delays_s: list[Delays]) -> tuple[float, int]:
     """Return a step's duration and its number of halts, with `delays_s` on a stage's holders and no spare."""
-    with create_simulation(settings=replace(TWO_HOLDERS, server_count=6, row_counts=(8,))) as simulation:
+    settings = replace(TWO_HOLDERS, server_count=6, row_counts=(8,), microbatch_count=len(delays_s[0]))
+    with create_simulation(settings=settings) as simulation:
         cluster, scheduler = simulation.cluster, simulation.scheduler
         simulation.warm_up()
         stop_feed(simulation)
@@ -139,10 +140,16 @@ def test_slow_call_is_left_running_after_another(
     first_delays_s: list[float], delays_s: tuple[int, int]
 ) -> None:
     duration_s, halt_count = measure_delayed_step([[first_delays_s, [delay_s]] for delay_s in delays_s])
-    assert (
-        duration_s
-        <= 2 * first_delays_s[-1] + sum(delays_s) + (len(first_delays_s) - 1) * TIMEOUTS.trend_s + 5
-    )
+    first_slow_s = first_delays_s[-1] or min(delays_s)  # Only this call is computed twice in sequence.
+    hang_s = (len(first_delays_s) - 1) * TIMEOUTS.trend_s
+    assert duration_s <= first_slow_s + first_delays_s[-1] + max(delays_s) + hang_s + 5
+    assert halt_count == 0
+
+
+def test_batch_with_many_slow_calls_is_restarted_once() -> None:
+    delays_s: Delays = [[12]] * 8
+    duration_s, halt_count = measure_delayed_step([delays_s, delays_s])
+    assert duration_s <= 8 * 12 + TIMEOUTS.trend_s + 5
     assert halt_count == 0
 
 

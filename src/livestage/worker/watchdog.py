@@ -33,6 +33,8 @@ class _Attempts:
     """The duration of the last call that was reported as hung."""
     shared_s: float = 0.0
     """For how long every holder was in a slow call."""
+    returned_s: float = 0.0
+    """`shared_s` when another holder's slow call last returned, which shows that the batch is slow."""
 
 
 def _compute_hang_timeout(attempts: _Attempts, step: int, last_compute_s: float) -> float:
@@ -96,15 +98,17 @@ class Watchdog:
         if self._running_s > TIMEOUTS.demotion_s:
             self.slow_step = step
         is_requested = view.should_restart_call and step == view.head + 1
+        if self._restarted_step == step != self.hung_step and not (view.is_step_slow or is_requested):
+            attempts.returned_s = attempts.shared_s
         if view.is_step_slow and step == view.head + 1:
             attempts.shared_s = max(attempts.shared_s + TIMEOUTS.tick_s, self._running_s)
-            if is_requested and self._running_s > restart_s:
+            if is_requested and self._running_s > max(restart_s, OVERDUE_STEP_FACTOR * attempts.returned_s):
                 self._restart_call(task, step)
         elif is_requested:  # Another holder's call had hung, so the shared duration is no estimate.
             if self._running_s > attempts.clock.get_timeout(restart_s):
                 if not attempts.shared_s:
                     attempts.clock.record_expiry()
-                attempts.shared_s = 0.0
+                attempts.shared_s = attempts.returned_s = 0.0
                 self._restart_call(task, step)
         elif self._running_s > _compute_hang_timeout(attempts, step, last_compute_s):
             attempts.clock.record_expiry()
