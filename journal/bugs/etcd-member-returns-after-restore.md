@@ -14,4 +14,7 @@
 - **Fix:** etcd's unit runs `livestage coordinator --check-etcd` first. It refuses the start if a peer serves a linearizable read in a lower term than that of the member's last entry,
   which intact disks never allow. The stored current term would be no proof, since a candidate that crashed can be ahead of the leader. etcd has no command that prints either, so the check reads the write-ahead log.
 - **Not covered:** a member that kept running behind a partition, or whose check ran before the others had a leader. Stopping it lets them continue.
+  The check also passes if no election followed the images, since the restored members then elect a later term.
+- **Cost:** the first version decoded every record before it asked a peer, 14 s of CPU for 60 MB of small entries, at each start. It now asks first, and decodes from the end: 0.3 s.
+  A peer without a leader still delays a start by 2.5 s.
 - **Test:** `test_member_is_refused_beside_a_majority_from_old_images`.

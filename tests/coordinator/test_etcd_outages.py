@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from livestage.protocol.errors import LivestageError
+from livestage.provisioning import etcd_start
 from livestage.provisioning.etcd_config import ETCD_NEW_CONFIG_NAME
 from livestage.provisioning.etcd_start import check_member_start
 from livestage.testbed.etcd import LocalEtcd
@@ -46,3 +47,10 @@ def test_member_with_a_current_disk_may_start(tmp_path: Path, stopped_count: int
         for index in range(stopped_count):
             cluster.kill_member(index)
         check_member_start(cluster.members[0].directory, cluster.store_config)
+
+
+def test_check_without_a_running_peer_reads_no_log(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """After a power loss of all coordinators, the check's duration counts toward P4."""
+    monkeypatch.setattr(etcd_start, "_read_last_term", lambda directory: pytest.fail("the log was read"))
+    cluster = LocalEtcd(tmp_path)
+    check_member_start(cluster.members[0].directory, cluster.store_config)

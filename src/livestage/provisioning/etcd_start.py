@@ -35,8 +35,8 @@ def check_member_start(directory: Path, store: StoreConfig) -> None:
 
     A majority elected the leader of that entry, so no majority with intact disks confirms an earlier one.
     """
-    own_term = _read_last_term(read_data_directory(directory))
-    if own_term and 0 < (term := asyncio.run(_read_confirmed_term(store))) < own_term:
+    term = asyncio.run(_read_confirmed_term(store))
+    if term and term < (own_term := _read_last_term(read_data_directory(directory))):
         raise LivestageError(
             f"this etcd member has entries of raft term {own_term}, but the others run in term {term}: they "
             "were restored from old images or created anew, and it would stop the job. Replace it with "
@@ -63,23 +63,25 @@ async def _read_confirmed_term(store: StoreConfig) -> int:
 
 def _read_last_term(data_directory: Path) -> int:
     """Return the term of the last entry in the write-ahead log, or 0. etcd itself reports any damage."""
-    term = 0
     for path in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
-        with contextlib.suppress(OSError, KeyError, ValueError):
-            for record in _iterate_records(memoryview(path.read_bytes())):
-                numbers, strings = _decode_fields(record)
+        try:
+            data = path.read_bytes()
+        except OSError:
+            return 0
+        for start, end in reversed(list(_iterate_record_extents(data))):
+            with contextlib.suppress(KeyError, ValueError):
+                numbers, strings = _decode_fields(memoryview(data)[start:end])
                 if numbers[_RECORD_TYPE_FIELD] == _ENTRY_RECORD_TYPE:
-                    term = _decode_fields(strings[_RECORD_DATA_FIELD])[0][_ENTRY_TERM_FIELD]
-        if term:
-            break
-    return term
+                    return _decode_fields(strings[_RECORD_DATA_FIELD])[0][_ENTRY_TERM_FIELD]
+    return 0
 
 
-def _iterate_records(data: memoryview) -> Iterator[memoryview]:
+def _iterate_record_extents(data: bytes) -> Iterator[tuple[int, int]]:
     """The low seven bytes before a record have its size. It is padded to eight, and zeros end the file."""
-    while size := int.from_bytes(data[: _LENGTH_BYTES - 1], "little"):
-        yield data[_LENGTH_BYTES : _LENGTH_BYTES + size]
-        data = data[_LENGTH_BYTES + size + -size % _LENGTH_BYTES :]
+    start = _LENGTH_BYTES
+    while size := int.from_bytes(data[start - _LENGTH_BYTES : start - 1], "little"):
+        yield start, start + size
+        start += size + -size % _LENGTH_BYTES + _LENGTH_BYTES
 
 
 def _decode_fields(data: memoryview) -> tuple[dict[int, int], dict[int, memoryview]]:
