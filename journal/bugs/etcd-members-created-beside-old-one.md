@@ -13,4 +13,4 @@
   | A new `initial-cluster-token` | They form a majority and ignore the old member |
 
 - **Why no file can fix it:** only the last is safe. But an emptied member has the same disk and files as at the job's first start, where it must use the third member's token. So a new token needs a step by the operator on each host, as emptying the third member does.
-- **Outcome:** the exit stays, as a refusal that loses nothing, and `status` now names the remedy. Two lost disks of three need the operator in any case. `test_new_cluster_follows_two_members_that_were_created_beside_an_old_one` tests the remedy.
+- **Outcome:** open, but nothing is lost, and `status` names the remedy. It is no limit: the coordinators have the contents, so a command could give all members a new token. `test_new_cluster_follows_two_members_that_were_created_beside_an_old_one` tests the remedy.

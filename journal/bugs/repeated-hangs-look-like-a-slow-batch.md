@@ -28,3 +28,4 @@ second executor's memory. An attempt that gave the second try 20 s too only move
 | It hangs three times | over 200 s | 101 s |
 
 That table's second schedule was later chosen after all, with a doubling third timeout ([progress-clocks.md](../progress-clocks.md#an-executor)). `test_same_call_hangs_twice` tests it.
+A third hang stays open. It is no limit on a server that has the memory for a second executor.
