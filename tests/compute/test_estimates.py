@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from torch import nn
 from transformers import LlamaConfig, LlamaForCausalLM
 
 from livestage.cli.fleet_estimate import EXCHANGE_EFFICIENCY, Link, Workload, estimate_fleet, estimate_step_s
@@ -26,6 +27,7 @@ from livestage.compute.model import ModuleModel
 from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.job import JobConfig
 from tests.compute import composed, sharded
+from tests.compute.components import LAYERS, LENGTH, WIDTH
 
 LINK = Link(1000, 0.01)
 CONFIG = JobConfig(name="test", model="model:Model", stage_count=3)
@@ -200,6 +202,23 @@ def test_recommendation_keeps_a_microbatch_count_that_affects_the_result(
             ("data_parallel_size", 1),
             ("microbatch_count", microbatch_count),
         }
+
+
+def test_later_block_that_rejects_one_row_keeps_the_microbatch_count(tmp_path, capsys, monkeypatch):
+    def create_layer():
+        return nn.Sequential(nn.Flatten(), nn.BatchNorm1d(LENGTH * WIDTH), nn.Unflatten(1, (LENGTH, WIDTH)))
+
+    monkeypatch.setitem(LAYERS, "FlatBatchNorm", create_layer)
+    job = composed.create_job(layers=["FlatBatchNorm"], optimizer="adamw", scheduler="warmup")
+    report = json.loads(run_check(tmp_path, capsys, job, "--servers", "30", "--json"))
+    assert report["exact"]["settings"]["microbatch_count"] == job.microbatch_count
+
+
+def test_failing_model_gets_its_own_error_and_no_job_file(tmp_path, capsys, monkeypatch):
+    monkeypatch.setattr(composed.Composed, "compute_loss", lambda _, output, batch: batch["missing"])
+    options = ("--servers", "30", "--output", str(path := tmp_path / "sized.toml"))
+    assert "KeyError: 'missing'" in run_check(tmp_path, capsys, composed.create_job(), *options, status=1)
+    assert not path.exists()
 
 
 @pytest.mark.parametrize(

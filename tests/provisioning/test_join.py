@@ -119,7 +119,10 @@ def test_name_moves_between_a_token_and_the_fleet_file_without_a_restart(cluster
         with pytest.raises(ConflictError, match="the fleet file has it"):
             join_fleet(cluster, token_path, name, tmp_path / name)
     update_fleet(cluster.directory, fleet)
-    assert join_fleet(cluster, token_path, "listed", tmp_path / "listed").has_joined
+    with run_joined_worker(cluster, token_path, "listed", tmp_path / "listed"):
+        wait_for_worker(cluster, "listed")
+    # `renew` does not wait for a revoked worker.
+    assert not wait_for_worker(cluster, "listed", lambda worker: not worker.is_live).is_revoked
 
 
 def test_init_accepts_a_fleet_file_without_workers(tmp_path):

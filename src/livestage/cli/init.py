@@ -91,9 +91,10 @@ def initialize_fleet(
         print("  on each coordinator   etcd --config-file etcd.yaml")
     print("  on each coordinator   livestage coordinator")
     print("  on each worker        livestage worker\n")
-    print(f"Then:\n  export LIVESTAGE_CONFIG={files.client_config_path}\n  livestage status")
+    print(f"Then:\n  export LIVESTAGE_CONFIG={files.client_config_path}")
     if not fleet.workers:
         print("  livestage start       (only this once)")
+    print("  livestage status")
     if (missing_count := QUORUM_SIZE * job.stage_count - len(fleet.workers)) > 0:
         print(f"  livestage token       (the job needs at least {missing_count} more workers to join)")
     if job.initial_snapshot is not None:

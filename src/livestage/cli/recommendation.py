@@ -159,8 +159,8 @@ class SettingsSearch:
         open_rows = workload.row_count / (1 if is_whole_batch else config.max_shard_count)
         for stage, costs in zip(self.scaling.splits[config.stage_count].stages, workload.stages, strict=True):
             sample, weight_bytes = stage.samples[config.matmul_precision][-1], 4 * stage.parameter_count
-            # The tied weights and their gradients exist as tensors and as payloads of both processes.
-            step_bytes = weight_bytes + 6 * max(sample.tied_weight_bytes, sample.tied_gradient_bytes)
+            # At each boundary, tied weights and their gradients are tensors and payloads of both processes.
+            step_bytes = weight_bytes + 6 * (sample.tied_weight_bytes + sample.tied_gradient_bytes)
             row_bytes = sample.memory_bytes + 2 * (sample.activation_bytes + sample.gradient_bytes)
             step_bytes += round(open_rows * row_bytes / sample.row_count) + 3 * costs.sum_bytes
             sizes.append(

@@ -146,6 +146,7 @@ class _BlockTrial:
         self.shard_refusal: str | None = None
         self.allows_update_delay = True
         self._plan = plan
+        self._last_error = "their batches exceed the size limit"
         self._payloads: dict[ExampleStep, list[Buffer]] = {
             item: [b""] * item.spec.microbatch_count for item in _create_examples(plan.config, example)
         }
@@ -162,7 +163,8 @@ class _BlockTrial:
                 measured[stage] = self._measure_block(stage)
             if not measured[stage].samples.get(self._plan.config.matmul_precision):
                 raise _RejectedRowsError(
-                    "the model rejects every row count but the example batch's, so none is measured"
+                    f"the model fails with each of the timed row counts: {self._last_error}. "
+                    "`livestage check` without --servers or --step-period-s tests the example batch itself"
                 )
         on_progress(len(stages), len(stages))
         return measured
@@ -173,6 +175,7 @@ class _BlockTrial:
         executor.prepare()
         executor.initialize()
         state = executor.built.state
+        state.schedule_exchange.is_enabled = False  # A block that rejects a row count skips its update.
         samples: dict[MatmulPrecision, list[MicrobatchSample]] = {}
         apply_durations_s: list[float] = []
         for example, inputs in list(self._payloads.items()):
@@ -182,7 +185,9 @@ class _BlockTrial:
                 if len(apply_durations_s) < 3:  # Only the third update writes to memory that is faulted in.
                     apply_durations_s.append(timeit.timeit(lambda: executor.apply(Reduction()), number=1))
                 samples.setdefault(example.spec.full_plan.matmul_precision, []).append(sample)
-            except Exception:  # Batch normalization, for example, rejects one row.
+            except Exception as error:  # Batch normalization, for example, rejects one row.
+                if example.spec.full_plan.matmul_precision == config.matmul_precision:
+                    self._last_error = f"{type(error).__name__}: {error}"
                 del self._payloads[example]
             executor.abort_step()
         self._try_shards(executor)

@@ -202,7 +202,8 @@ def _create_worker_status(
             problem = f"it has seen term {heartbeat.term}, but the metadata store has term {term}"
     # A removed name can be added again, with another key.
     is_in_service = worker.is_member or (worker.is_live and member.role is not Role.RELEASED)
-    is_removed = member.name in leader.context.removed_names and not is_in_service
+    is_joined = member.name in leader.state.settings.joined_keys
+    is_removed = member.name in leader.context.removed_names and not (is_in_service or is_joined)
     return WorkerStatus(
         name=member.name,
         address=member.address,
@@ -220,7 +221,7 @@ def _create_worker_status(
         drain_deadline=None if member.role is Role.RELEASED else member.drain_deadline,
         replacement_delay_s=None if worker.is_live else replacement_delay_s,
         is_revoked=member.name in leader.state.settings.revoked or is_removed,
-        is_joined=member.name in leader.state.settings.joined_keys,
+        is_joined=is_joined,
     )
 
 
