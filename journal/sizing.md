@@ -47,4 +47,17 @@ That split of SmolLM2 in float32, with `update_delay = 1` and two shards of 4 ro
 A sum of blocks pays each one's call overhead, and is 10% to 28% too high. The head's error is unexplained: another run gave 1.07 s.
 
 The memory estimate was 5.1 GB, against 8.8 GB from a plain `check`. About 0.5 GB of that was an error, now fixed: the delay's sections had their int8
-size. The plain `check` keeps every payload with its tied weights, and doubles that for the second step, so it is too high. Neither was compared with a real worker.
+size. The plain `check` keeps every payload with its tied weights, and doubles that for the second step, so it is too high.
+
+## Memory
+
+Real workers, two for each stage, so that each computes every shard. The peak is the sum of `Pss_Anon` and `Pss_Shmem` over a worker's processes,
+sampled every 0.5 to 1 s, in one run each. The 5.6 GB case above was not run.
+
+| Job | Steps | First estimate, GB | Now | Largest worker |
+|---|---|---|---|---|
+| SmolLM2 as `--output` wrote it: 4 stages, 5 rows, no shards | 3 | 3.2 | 3.9, computed | 3.83 |
+| Its first 4 layers: 3 stages, 8 rows, `"auto"`, `update_delay = 1` | 6 | 3.8, computed | 5.14 | 4.87 |
+| The forecaster as written: 2 stages, 1,024 rows, `"auto"`, int8 | 4 | 3.9 | 3.9 | 3.02 |
+
+The first estimate counted tied weights at one boundary, and a middle stage has two. In the second run, the peak still rose until step 4.
