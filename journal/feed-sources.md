@@ -39,6 +39,7 @@ reader counts them again. An hour leaves the count only after a sample two hours
 | `sum(count_over_time(...))` | It drops the metric's name, so two metrics with equal labels collide. The start of its range also differs between Prometheus 2 and 3 |
 | No count of hours that are old by the clock | After an outage of remote writes, old hours are still being filled |
 | Feeding the late samples to a model that takes rows | A count does not say which they are, and a cursor cannot hold a set. Series are sets, so they are simply read again |
+| Counting the whole history, which would also find a backfill | Retention lowers one total, so each hour needs its own count, which no cursor has room for. The state file has, but each check would then read all history. Not built |
 
 The cost is that a history is downloaded three times. Only one of them is converted to rows.
 

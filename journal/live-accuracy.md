@@ -12,7 +12,8 @@ a step that has seen them, and a fixed file says nothing about today's traffic.
 
 A value can arrive between reading the histories and pinning the step, and be trained on. So the source is read to its end once more after the forecast,
 and only later values are scored. Comparing a value's time with the clock would be simpler, but would score nothing in a replayed archive or with an index for time.
-A source does not say whether a scan failed, so an outage of this reader alone can let one forecast through. No further one is due until rows arrive.
+At first a failed scan counted too, so an outage of this reader alone let one forecast through. Now a forecast without a complete scan after it is discarded.
+Waiting for such a scan instead would also stop the scoring of the pending forecasts while one file is unreadable.
 
 | Which forecasts are kept | Outcome, by calculation for 50,000 series, a horizon of 96, and a forecast every five minutes |
 |---|---|

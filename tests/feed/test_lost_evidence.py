@@ -1,5 +1,6 @@
 """No row is lost or repeated after an inode is reused, or a header, a file or the state file is deleted."""
 
+import contextlib
 import os
 
 import pytest
@@ -202,7 +203,7 @@ def test_moved_file_in_another_notation_is_refused_after_a_key_has_changed(
     if is_key_earlier:
         trial.write_rows("c.csv", 10, 12)
         trial.run_feed(missing=("0",))
-    (trial.spool / "b.csv").write_text(text.replace(",", ";"))
+    (trial.spool / "b.csv").write_text(text.replace(",", ";").replace("1000", "1e3"))
     if is_state_lost:
         trial.state_path.unlink()
     for _ in range(2):
@@ -228,3 +229,31 @@ def test_moved_file_with_another_title_is_not_fed_again_without_a_state_file(tri
     trial.state_path.unlink()
     with pytest.raises(SourceChangedError, match=r"b\.csv starts with the 4 rows"):
         trial.run_feed()
+
+
+@pytest.mark.parametrize(
+    "replacement",
+    [
+        (",", ";"),
+        ("NA", '"NA"'),
+        pytest.param(
+            (".50", ".5"),
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="no cursor has inferred keys"),
+        ),
+    ],
+    ids=["delimiter", "quotes", "digits"],
+)
+def test_moved_and_saved_file_is_not_fed_again_if_its_roles_are_inferred_differently(trial, replacement):
+    """`region` is empty by the first file, and text by both."""
+
+    def format_table(indices, region):
+        return "time,value,region\n" + "".join(f"{index}.50,{1000 + index},{region}\n" for index in indices)
+
+    (path := trial.spool / "a.csv").write_text(format_table(range(4), "NA"))
+    trial.run_feed()
+    replace_file(path, path.read_text().replace(*replacement), "b.csv")
+    (trial.spool / "a2.csv").write_text(format_table(range(4, 8), "EU"))
+    trial.state_path.unlink()
+    with contextlib.suppress(SourceChangedError):
+        trial.run_feed()
+    assert trial.list_indices() == list(range(8))

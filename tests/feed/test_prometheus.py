@@ -1,5 +1,6 @@
 """A real Prometheus, whose samples `promtool` has imported."""
 
+import contextlib
 import json
 import time
 from datetime import UTC, datetime
@@ -132,6 +133,16 @@ def test_sample_that_is_stored_later_than_delay_is_fed_or_reported(server, tmp_p
     batcher, _ = feed_source(parse_location(create_url(server, name)), series_cluster, tmp_path, job=JOB)
     values = [list(series.values) for series in batcher.dataset.iterate_series(name)]
     assert values == [list(range(80)), list(range(100, 180))] and batcher.get_cursor().row_count == 160
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the last two hours are counted again")
+def test_sample_that_is_backfilled_hours_later_is_fed_or_reported(server):
+    store_samples(server, "backfilled", {0: range(1, 130)})
+    feed_url(url := create_url(server, "backfilled"), cluster := FakeCluster(), rows_per_batch=1)
+    store_samples(server, "backfilled", {0: [0]})
+    with contextlib.suppress(SourceChangedError):
+        feed_url(url, cluster, rows_per_batch=1)
+        assert 0 in cluster.list_values()
 
 
 def test_running_reader_counts_an_hour_again_before_it_leaves_the_count(server):

@@ -349,7 +349,7 @@ def test_cursor_has_the_documented_digests(trial):
     first = xxhash.xxh3_64_intdigest(struct.pack("<d", 1000) + b"\xffx")
     second = xxhash.xxh3_64_intdigest(struct.pack("<3d", 0.5, 7, 1001), first)
     text_digest = 0
-    for line in (b"value,site,load", b"1000,x,", b"1001,07,0.5"):
+    for line in (b"value,site,load", b"1000,x", b"1001,07,0,5"):
         text_digest = xxhash.xxh3_64_intdigest(line, text_digest)
     partition = f"{first:016x}{text_digest >> 16:012x}"
     total = xxhash.xxh3_64_intdigest(f"{partition} 2 {second}".encode())

@@ -5,7 +5,11 @@ import contextlib
 import numpy as np
 import pytest
 
+from livestage.feed.files import access, scanner
+from livestage.feed.locations import parse_location
+from livestage.feed.records import record_source
 from livestage.feed.schema import Schema
+from livestage.feed.source import Position
 from livestage.forecasting.fleet_forecast import FleetForecaster
 from livestage.forecasting.jobs import create_forecaster_job
 from livestage.forecasting.live_accuracy import MAX_PENDING_COUNT, AccuracyTracker
@@ -114,6 +118,47 @@ def test_value_that_arrives_while_its_forecast_is_computed_is_not_scored_against
     assert_has_errors(score_values(4), compute_expected_errors(100, np.arange(100, 104)))
     fleet.on_predict = lambda: None
     assert_has_errors(score_values(2), compute_expected_errors(104, np.arange(106, 108)))
+
+
+class FailingReader:
+    """A record source that has `slot_count` values, and fails while `is_available` is false."""
+
+    name, slot_count, is_available = "load", 100, True
+
+    def read_blocks(self, positions):
+        if not self.is_available:
+            raise record_source.SourceUnavailableError("no connection")
+        slots = range(positions.get("all", Position()).offset, self.slot_count)
+        records = [{"time": 1_700_000_000 + 3600 * slot, "load": compute_values(slot)} for slot in slots]
+        yield record_source.RecordBlock("all", list(map(record_source.Entry, np.add(slots, 1), records)))
+
+
+@pytest.mark.parametrize("source_kind", ["records", "file"])
+def test_forecast_is_not_scored_if_its_targets_may_have_been_unreadable(tmp_path, monkeypatch, source_kind):
+    def open_file(file):
+        if not FailingReader.is_available:
+            raise access.ReadError("no connection")
+        return access.open_file(file)
+
+    def set_source(slot_count, is_available):
+        monkeypatch.setattr(FailingReader, "is_available", is_available)
+        monkeypatch.setattr(FailingReader, "slot_count", slot_count)
+        fleet.append_values(slot_count - fleet.slot_count)
+        series.wait_for_scan()
+
+    monkeypatch.setattr(record_source, "POLL_INTERVAL_S", 0.01)
+    monkeypatch.setattr(scanner, "open_file", open_file)
+    (fleet := Fleet(tmp_path / "load.csv", horizon=4)).append_values(100)
+    location = fleet.path if source_kind == "file" else parse_location(f"python://{__name__}/FailingReader")
+    with follow_source(location, Schema(), fleet.options, retains_season=True) as series:
+        series._source.poll_interval_s = 0.01
+        tracker = AccuracyTracker(fleet, series, "live")
+        series.wait_for_scan()
+        for is_available in (False, True):
+            set_source(104, is_available)  # The feed can read the last four values all the time.
+            assert tracker.score_new_values() is None
+        set_source(106, True)
+        assert_has_errors(tracker.score_new_values(), compute_expected_errors(104, np.arange(104, 106)))
 
 
 def test_forecasts_divide_the_horizon_and_quantiles_are_scored(start_tracker):

@@ -9,6 +9,7 @@ from livestage.feed.proposer.proposal import propose_schema
 from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError
 from livestage.forecasting.proposal import propose_series
 from tests.feed.csv_files import compute_traffic
+from tests.forecasting.series_files import load_values
 from tests.schema.tables import create_sample, propose_text, read_by_schema, read_column
 
 HOURS = [datetime(2024, 5, 14, tzinfo=UTC) + timedelta(hours=hour) for hour in range(48)]
@@ -100,3 +101,40 @@ def test_code_is_a_gap_only_in_a_column_that_was_empty_in_the_sample():
     for cells in (",INC-123", "1.2.3,1"):
         with pytest.raises(SchemaError, match="is not a finite number"):
             read_by_schema(f"{text}2024-05-16 00:00,{cells}\n", schema)
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [
+        ("22,80,443", "21,25,110", "20,21,990"),
+        ("Jan 2018", "Feb 2018", "Mar 2018"),
+        ("01/2018", "02/2018", "03/2018"),
+        ("Market-2001", "Mayo 2002", "Junction-2003"),
+    ],
+)
+@pytest.mark.parametrize("time_name", ["time", "step"])
+def test_label_with_the_form_of_a_number_or_a_month_stays_text(tmp_path, labels, time_name):
+    times = HOURS if time_name == "time" else range(len(HOURS))
+    rows = (
+        f'{time},"{label}",{compute_traffic(index) * (1 + 4 * offset)}\n'
+        for index, time in enumerate(times)
+        for offset, label in enumerate(labels)
+    )
+    (tmp_path / "a.csv").write_text(text := f"{time_name},group,load\n{''.join(rows)}")
+    assert read_column(text, "group") == list(labels) * len(times)
+    assert load_values(tmp_path).keys() == {f"{label}/load" for label in labels}
+
+
+def test_list_of_numbers_decides_no_decimal_mark():
+    with pytest.raises(SchemaError, match="--decimal-mark"):
+        read_column('ports,load\n22,1\n"80,443",2\n"22,80,443",3\n', "ports")
+
+
+@pytest.mark.parametrize("name", ["start", "time"])
+def test_irregular_numbers_are_no_clock_times(name):
+    rows = (
+        f"{day:%F},{cell},{(5, 15, 30, 120)[index % 4]},{compute_traffic(index)}\n"
+        for index, day in enumerate(DAYS)
+        for cell in "ab"
+    )
+    assert read_times(f"date,cell,{name},load\n{''.join(rows)}")[::2] == [day.timestamp() for day in DAYS]

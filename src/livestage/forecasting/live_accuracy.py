@@ -82,7 +82,9 @@ class AccuracyTracker:
     def score_new_values(self) -> ValidationResult | None:
         """Return `None` if no pending forecast has a new target. The result's step is their newest."""
         forecasts = self._issue_forecasts()
-        self._series.wait_for_scan()
+        if not self._series.wait_for_scan() and forecasts:
+            print_notice("discarding the new forecasts, since their step may have trained on unreadable rows")
+            forecasts = {}
         sums: dict[str, FloatArray] = defaultdict(lambda: np.zeros(2))
         steps, value_count = set(), 0
         for series in self._series.iterate_series(self._forecaster.options):

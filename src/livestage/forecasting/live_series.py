@@ -43,6 +43,8 @@ class LiveSeries:
         self._scan_ended = threading.Condition()
         self._scan_count = 0.0
         """How often the source has had no further rows. It is infinite once reading has ended."""
+        self._complete_scan_number = 0.0
+        """Of the last scan that could read all rows."""
         self._error: Exception | None = None
         self._is_closed = False
         self._options = options
@@ -70,9 +72,10 @@ class LiveSeries:
                 raise LivestageError(f"{self._source.name} has no series that is long enough yet")
             yield from self._collector.iterate_series(self._count_retained_slots)
 
-    def wait_for_scan(self) -> None:
-        """Return once the rows that the source has now are read. The current scan may have missed some."""
-        self._wait_for_scan_count(self._scan_count + 2)
+    def wait_for_scan(self) -> bool:
+        """Wait for a scan that starts after this call. Return whether such a scan could read all rows."""
+        self._wait_for_scan_count(number := self._scan_count + 2)
+        return self._complete_scan_number >= number
 
     def _wait_for_scan_count(self, count: float) -> None:
         with self._scan_ended:
@@ -81,6 +84,8 @@ class LiveSeries:
     def _add_scans(self, count: float) -> None:
         with self._scan_ended:
             self._scan_count += count
+            if self._source.is_scan_complete:
+                self._complete_scan_number = self._scan_count
             self._scan_ended.notify_all()
 
     def _count_retained_slots(self, series: Series) -> int:

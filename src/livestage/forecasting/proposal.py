@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec import structs
 
-from livestage.feed.csv_reader.numbers import MISSING_CELL
+from livestage.feed.csv_reader.numbers import LIST_OR_INDIAN_NUMBER, MISSING_CELL
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.names import CALENDAR_NAME, COMMENT_NAME, TIME_NAME
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, LayoutSample
@@ -175,7 +175,8 @@ def _find_named_kind(table: Table, name: str) -> _Kind:
     if table.compute_share(name, MISSING_CELL) == 1:
         return _Kind.LABEL if is_description(name) else _Kind.EMPTY
     # The reader names the cells that keep it from being numeric.
-    return _Kind.VALUE if table.compute_share(name, _NUMBER) > filled_share / 2 else _Kind.LABEL
+    number_share = table.compute_share(name, _NUMBER) - table.compute_share(name, LIST_OR_INDIAN_NUMBER)
+    return _Kind.VALUE if number_share > filled_share / 2 else _Kind.LABEL
 
 
 def _decide_ids(table: Table, kinds: dict[str, _Kind], schema: Schema) -> dict[str, _Kind]:

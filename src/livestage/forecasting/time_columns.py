@@ -286,16 +286,23 @@ def _select_clocks(
 
 
 def _list_short_clocks(sample: LayoutSample, names: Sequence[str], date_name: str) -> list[str]:
-    """In a day's first hour, `5` stands for 00:05. Only a later time such as `105` shows that."""
+    """In a day's first hour, `5` stands for 00:05. Only regular times up to one such as `105` show that."""
     for name in names:
         probes = sample.list_probes(name)
         if probes and all(_COMPACT_CLOCK.fullmatch(cell.zfill(3)) for cell in probes):
-            if max(map(len, probes)) > 2:
+            if max(map(len, probes)) > 2 and _are_clocks_regular(probes):
                 return [name]
             if len(sample.list_probes(date_name)) == 1 and not sample.tables[-1].file.is_complete:
                 cause = f"{sample.locate_cell(name, probes[-1])}may be a clock time without its leading zeros"
                 raise SampleTooSmallError(cause, format_setting("clock_columns", []))
     return []
+
+
+def _are_clocks_regular(cells: Sequence[str]) -> bool:
+    """Whether most steps between the distinct times are equal, unlike those between ids or durations."""
+    values = np.unique(list(map(int, cells)))
+    steps = np.diff(values // 10_000 * 3600 + values // 100 % 100 * 60 + values % 100)
+    return len(steps) > 1 and bool(2 * np.unique(steps, return_counts=True)[1].max() > len(steps))
 
 
 def _select_clock(sample: LayoutSample, layout: Layout, names: Sequence[str]) -> str:

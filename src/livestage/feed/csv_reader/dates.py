@@ -55,11 +55,9 @@ def _compile_patterns(*patterns: str) -> list[re.Pattern[str]]:
 
 
 _UNORDERED_DATE = re.compile(r"(\d\d?)([-/]|\. ?)(\d\d?)\2(\d{4}|\d\d(?!\.))(?!\.?\d)(.*)", re.ASCII)
-_MONTHS = _compile_patterns(
-    rf"{_YEAR}[-/M](?P<month>0[1-9]|1[0-2])",
-    rf"(?P<month>0?[1-9]|1[0-2])[-/]{_YEAR}",
-    rf"{_MONTH_NAME}[- ]{_YEAR}",
-)
+_MONTH_LABELS = _compile_patterns(rf"(?P<month>0?[1-9]|1[0-2])[-/]{_YEAR}", rf"{_MONTH_NAME}[- ]{_YEAR}")
+"""Also the forms of ids. They are months only in a column that is stated or selected as the time."""
+_MONTHS = [*_compile_patterns(rf"{_YEAR}[-/M](?P<month>0[1-9]|1[0-2])"), *_MONTH_LABELS]
 _COMMON_DATES = _compile_patterns(
     rf"(?P<year>\d{{4}})[-/.]{_MONTH}[-/.]{_DAY}(?!\d){_REST}",
     rf"{_PREFIX}{_DAY}[-. ]+{_MONTH_NAME}[-, ]+{_TRAILING_YEAR}{_REST}",
@@ -96,9 +94,11 @@ class DateParts(NamedTuple):
 
 
 def is_date(cell: str) -> bool:
-    """A cell that is also a number, such as 20240131, does not count."""
+    """A cell that is also a number, such as 20240131, or a label, such as `Market-2001`, does not count."""
     if any(pattern.fullmatch(cell) for pattern in (*_COMMON_DATES, _UNORDERED_DATE)):
         return True
+    if any(pattern.fullmatch(cell) for pattern in _MONTH_LABELS):
+        return False
     parsed = None if _DECIMAL_NUMBER.fullmatch(cell) else parse_date(cell, "dmy")
     return parsed is not None and (not parsed[1] or is_zone(parsed[1]))
 

@@ -22,6 +22,8 @@ MISSING_CELL = (
 )
 INTEGER = r"^-?\d+$"
 FLOAT = r"^-?\d+(\.\d*)?([eE][-+]?\d{1,3})?$"
+LIST_OR_INDIAN_NUMBER = r"^[1-9]\d?(,[1-9]\d)+,[1-9]\d\d$"
+"""Such as the ports `22,80,443`. A list has no leading zero and no fraction, so other numbers are evident."""
 
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2019"
 _NUMBER_WITH_SUFFIX = re.compile(r"(.*\d)(\s*)((?:[^\W\d_]|[%\u2030\u00b0$\u20ac\u00a3\u00a5])\D*)")
@@ -63,6 +65,10 @@ def mark_missing(cells: pa.Array, further_cells: Sequence[str]) -> Mask:
 
 def is_number(cell: str) -> bool:
     return any(pattern.fullmatch(cell) for pattern in _NUMBER_PATTERNS.values())
+
+
+def has_indian_groups(cell: str) -> bool:
+    return re.search(r",\d\d,", cell) is not None and is_number(cell)
 
 
 def split_quantity(cell: str) -> tuple[str, Unit] | None:

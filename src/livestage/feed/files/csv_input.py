@@ -42,6 +42,7 @@ class CsvInput:
         self.notices = notices
         self.options = options
         self.is_schema_proposed = options.is_schema_proposed
+        self.is_scan_complete = True
         self.is_fed_earlier: Callable[[ListedFile, Collection[str]], bool] = lambda *_: False
 
     def get_lag(self) -> Lag | None:

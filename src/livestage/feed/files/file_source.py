@@ -89,6 +89,7 @@ class FileSource(CsvInput):
                 self._history.declarations = Declarations(tuple(item for item in patterns if "*" in item))
             if self.options.should_follow:
                 self._wait_for_errors(scan.errors)
+                self.is_scan_complete = not scan.errors
                 yield None
                 time.sleep(interval_s)
             elif not scan.errors:

@@ -27,6 +27,7 @@ MIN_PREFETCH_BYTES = 1 << 18
 """Smaller blocks do not repay a thread."""
 TAIL_BYTES = 4096
 """Each read repeats this much, to notice a file that was rewritten since the last one."""
+_PUNCTUATION = re.compile(r'[,;|\t ".\ufeff]+')
 
 
 def list_row_values(rows: Rows) -> list[bytes]:
@@ -54,9 +55,13 @@ def list_row_values(rows: Rows) -> list[bytes]:
 
 
 def list_text_digests(data: bytes, encoding: str, line_count: int) -> list[str]:
-    """Return a chained digest after each line. It covers the bytes, since `encoding` is a key too."""
+    """Return a chained digest after each line. It covers the bytes, since `encoding` is a key too.
+
+    Each run of delimiters, quotes and decimal marks counts as one comma, so another dialect keeps it.
+    """
     lines, digest = re.split(r"\r\n?|\n", data.decode(encoding, "replace"), maxsplit=line_count), 0
-    encoded = (line.encode(encoding, "replace") for line in lines[:line_count])
+    texts = (_PUNCTUATION.sub(",", line).strip(",") for line in lines[:line_count])
+    encoded = (text.encode(encoding, "replace") for text in texts)
     return [f"{(digest := xxhash.xxh3_64_intdigest(line, digest)) >> 16:012x}" for line in encoded]
 
 

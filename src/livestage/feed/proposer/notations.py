@@ -20,7 +20,8 @@ def propose_decimal(sample: LayoutSample, names: Sequence[str], schema: Schema) 
                 is_float = match_cells(cells, r"^-?\d+\.\d+$")
                 counts["."] += int(is_float.sum())
                 cells = cells.filter(~is_float)
-            for cell in select_probes(cells.filter(match_cells(cells, "[.,]"))):
+            may_decide = match_cells(cells, "[.,]") & ~match_cells(cells, numbers.LIST_OR_INDIAN_NUMBER)
+            for cell in select_probes(cells.filter(may_decide)):
                 quantity = numbers.split_quantity(cell)
                 readings = numbers.list_readings(quantity[0], None, layout.delimiter) if quantity else {}
                 if len(readings) == 1:

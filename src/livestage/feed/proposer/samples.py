@@ -19,7 +19,14 @@ from msgspec import structs
 from livestage.feed.column_names import is_influx_header, normalize_name
 from livestage.feed.csv_reader import headers
 from livestage.feed.csv_reader.dates import is_date
-from livestage.feed.csv_reader.numbers import FLOAT, is_number, mark_missing, split_quantity
+from livestage.feed.csv_reader.numbers import (
+    FLOAT,
+    LIST_OR_INDIAN_NUMBER,
+    has_indian_groups,
+    is_number,
+    mark_missing,
+    split_quantity,
+)
 from livestage.feed.csv_reader.reader import CsvReader, Table
 from livestage.feed.csv_reader.records import Mask, TextDecoder, match_cells
 from livestage.feed.notices import Notices
@@ -125,6 +132,9 @@ class LayoutSample:
             # Cells such as 2G and 3G are quantities only beside one that cannot be a radio generation.
             generation_count = kinds.pop("generation", 0)
             kinds["quantity" if kinds["quantity"] else "text"] += generation_count
+            # Likewise, `22,80,443` is a number only beside one in Indian groups that cannot be a list.
+            list_count, indian_count = kinds.pop("list", 0), kinds.pop("indian", 0)
+            kinds["number" if indian_count else "text"] += list_count + indian_count
             self._kinds[name] = +kinds
         return self._kinds[name]
 
@@ -153,6 +163,8 @@ def _spread_indices(count: int) -> np.ndarray:
 
 
 def _classify_cell(cell: str) -> str:
+    if has_indian_groups(cell):
+        return "list" if re.match(LIST_OR_INDIAN_NUMBER, cell) else "indian"
     if is_number(cell):
         return "number"
     if split_quantity(cell):

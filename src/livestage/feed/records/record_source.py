@@ -90,6 +90,7 @@ class RecordSource(CsvInput):
     def read_chunks(self, positions: Mapping[str, Position]) -> Iterator[Chunk | None]:
         read = dict(positions)  # Unlike `positions`, it is also after the records that gave no row.
         while True:
+            self.is_scan_complete = False
             with self._tolerate_outage(), contextlib.closing(self._reader.read_blocks(dict(read))) as blocks:
                 for block in (block for block in blocks if block.entries):
                     self._check_offsets(block, read.get(block.partition, Position()))
@@ -100,6 +101,8 @@ class RecordSource(CsvInput):
                         yield None  # The feed stores the layout, so that a key can name its new columns.
                     yield from self._convert_block(admitted, positions)
                     read[block.partition] = Position(block.entries[-1].offset, block.entries[-1].digest)
+                else:
+                    self.is_scan_complete = True
             if not self.options.should_follow:
                 return
             yield None
