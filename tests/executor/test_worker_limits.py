@@ -1,15 +1,13 @@
 """A worker process gives way to other workloads, reloads its limits, and asks for its own drain."""
 
-import json
 import os
-import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from livestage.client import Client
-from livestage.client.errors import AccessDeniedError
+from livestage.client.errors import AccessDeniedError, ConflictError
 from livestage.protocol.config_files import load_config
 from livestage.protocol.messages import Role
 from livestage.protocol.nodes import WorkerConfig
@@ -17,7 +15,8 @@ from livestage.storage.io_priority import IDLE_IO_PRIORITY, get_io_priority
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
 from tests.executor.model import create_batch, create_job
-from tests.executor.processes import list_children, wait_until
+from tests.executor.processes import list_children
+from tests.operations.helpers import reload_config
 from tests.provisioning.joining import wait_for_worker
 
 pytestmark = pytest.mark.cluster
@@ -34,19 +33,6 @@ def train_step(cluster):
     step = cluster.client.get_status().head + 1
     cluster.client.submit_batch(create_batch(step), "test", step)
     cluster.wait_for_step(step)
-
-
-def reload_config(cluster, name, **fields):
-    """Return the log's event. The signal goes to all of the worker's processes."""
-
-    def list_events():
-        lines = cluster.get_log_path(name).read_text().split("\n")[:-1]
-        return [json.loads(line) for line in lines if '"config_reload' in line]
-
-    count = len(list_events())
-    cluster.configure_worker(name, **fields)
-    os.killpg(cluster.get_pid(name), signal.SIGHUP)
-    return wait_until(lambda: list_events()[count:])[0]
 
 
 def find_executor(cluster, name):
@@ -91,6 +77,20 @@ def test_zone_is_drained_and_a_worker_drains_only_itself(cluster):
             with pytest.raises(AccessDeniedError, match="may name only itself"):
                 method(["server-2", "server-3"])
         assert client.cancel_drain(["server-2"]) == []
+    wait_for_worker(cluster, "server-2", lambda worker: worker.role is not Role.RELEASED)
+
+
+@pytest.mark.parametrize("senders", [["operator"], ["self", "operator"], ["operator", "self"]], ids="-".join)
+def test_worker_cannot_cancel_an_operator_drain(cluster, senders):
+    with Client(load_config(cluster.get_config_path("server-2"), WorkerConfig)) as own_client:
+        for sender in senders:
+            (own_client if sender == "self" else cluster.client).drain_workers(["server-2"], 60)
+            cluster.client.wait_for_release(["server-2"], 60)
+        for method in (own_client.cancel_drain, own_client.uncordon_workers):
+            with pytest.raises(ConflictError, match="only an operator can cancel"):
+                method(["server-2"])
+    assert cluster.client.get_drain_statuses(["server-2"])[0].is_released
+    cluster.client.cancel_drain(["server-2"])
     wait_for_worker(cluster, "server-2", lambda worker: worker.role is not Role.RELEASED)
 
 
