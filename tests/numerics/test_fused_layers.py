@@ -23,6 +23,13 @@ from tests.numerics.operators import compute_fast_results, compute_results, read
 WIDTH = 44
 
 
+def create_fast_context():
+    context = contextvars.copy_context()
+    for variable in (are_fast_operators_enabled, are_version_3_kernels_enabled):
+        context.run(variable.set, True)
+    return context
+
+
 def create_gated_layer(activation="silu"):
     config = LlamaConfig(
         hidden_size=WIDTH, intermediate_size=203, num_attention_heads=1, hidden_act=activation
@@ -134,12 +141,26 @@ def test_gradient_penalty_differentiates_the_kernel(name):
     def compute_penalty(*leaves):
         return torch.autograd.grad(fused(*leaves).sin().sum(), leaves[0], create_graph=True)[0]
 
-    context = contextvars.copy_context()
-    for variable in (are_fast_operators_enabled, are_version_3_kernels_enabled):
-        context.run(variable.set, True)
     results, expected = (
-        context.run(compute_results, compute_penalty, inputs),
+        create_fast_context().run(compute_results, compute_penalty, inputs),
         compute_results(compute_penalty, inputs),
     )
     for result, item in zip(results, expected, strict=True):
         torch.testing.assert_close(result, item, rtol=0, atol=1e-4 * item.abs().max().item())
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2, 3), (0, 2, 1, 3), (0, 2, 3, 1)], ids=str)
+@pytest.mark.parametrize("name", ["llama_norm", "stock_norm", "gelu", "rotary"])
+def test_result_has_the_strides_of_the_formula(name, order):
+    """A later `view` depends on them."""
+    values = torch.randn(2, WIDTH, WIDTH, WIDTH).permute(order)
+    fuse_layers(layer := FUSED_LAYERS.get(name, nn.Module)())
+
+    def compute_strides():
+        if name == "rotary":
+            return modeling_llama.apply_rotary_pos_emb(values, values, *torch.randn(2, 1, WIDTH, WIDTH))[
+                0
+            ].stride()
+        return layer(values).stride()
+
+    assert create_fast_context().run(compute_strides) == compute_strides()

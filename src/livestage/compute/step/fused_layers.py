@@ -129,6 +129,11 @@ def _is_enabled(*inputs: Any) -> bool:
     )
 
 
+def _is_row_major(values: Tensor) -> bool:
+    """Only then is the formula's result contiguous, as a kernel's is. A later `view` depends on that."""
+    return values.is_contiguous() or list(values.stride()) == sorted(values.stride(), reverse=True)
+
+
 @functools.cache
 def _create_norm_kernel(epsilon: float) -> _Kernel:
     def compute_formula(values: Tensor, weight: Tensor) -> Tensor:
@@ -185,7 +190,9 @@ class _Rotation(torch.autograd.Function):
     @staticmethod
     def forward(context: Any, values: Tensor, cos: Tensor, sin: Tensor) -> Tensor:
         context.save_for_backward(cos, sin)
-        return _rotate_heads(values, cos, sin, is_backward=False)
+        output = _rotate_heads(values, cos, sin, is_backward=False)
+        # The formula's result has the dimension order of its input.
+        return output if _is_row_major(values.transpose(1, 2)) else torch.empty_like(values).copy_(output)
 
     @staticmethod
     def backward(context: Any, *gradients: Tensor) -> tuple[Tensor, None, None]:
@@ -210,7 +217,8 @@ def _run_rotations(original: Callable[..., Any], /, *arguments: Any, **options: 
 def _run_norm(layer: Any, values: Tensor) -> Any:
     weight, epsilon = layer.weight, layer.eps if type(layer) is nn.RMSNorm else layer.variance_epsilon
     epsilon = torch.finfo(torch.float32).eps if epsilon is None else epsilon
-    if type(epsilon) is float and _is_enabled(values, weight) and values.shape[-1:] == weight.shape:
+    is_supported = type(epsilon) is float and _is_enabled(values, weight) and _is_row_major(values)
+    if is_supported and values.shape[-1:] == weight.shape:
         return _run_kernel(_create_norm_kernel(epsilon), values, weight)
     return type(layer).forward(layer, values)
 
@@ -226,7 +234,7 @@ def _run_gated_layer(layer: Any, values: Tensor) -> Any:
     if not (_is_enabled() and _is_plain_silu(layer.act_fn)):
         return type(layer).forward(layer, values)
     gates, factors = layer.gate_proj(values), layer.up_proj(values)
-    is_supported = _is_enabled(gates, factors) and gates.shape == factors.shape
+    is_supported = _is_enabled(gates, factors) and gates.shape == factors.shape and _is_row_major(gates)
     gated = _run_kernel(_GATE_KERNEL, gates, factors) if is_supported else layer.act_fn(gates) * factors
     return layer.down_proj(gated)
 
