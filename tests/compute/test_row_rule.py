@@ -69,7 +69,14 @@ def zero_outliers(layer, values):
     return values
 
 
+def convolve_channels_last(layer, values):
+    """The meta kernel's result has other strides, which `view` would refuse."""
+    image = values.unflatten(2, (4, 2)).permute(0, 3, 1, 2)
+    return functional.conv2d(image, torch.eye(2)[..., None, None]).permute(0, 2, 3, 1).view(values.shape)
+
+
 INDEPENDENT_FUNCTIONS = {
+    "channels_last": convolve_channels_last,
     "heads": attend_by_heads,
     "time_major": encode_causally,
     "loop": run_steps,
@@ -102,6 +109,9 @@ COMBINING_FUNCTIONS = {
     "batch_norm": lambda layer, values: functional.batch_norm(values.mT, None, None, training=True).mT,
     "first_row": lambda layer, values: values - values[:1],
     "roll": lambda layer, values: values + values.roll(1, 0),
+    "shift": lambda layer, values: functional.pad(values, (0, 0, 0, 0, 1, -1)),
+    "lookup": lambda layer, values: functional.embedding((values[..., 0] > 0).long(), values[:, 0]),
+    "take": lambda layer, values: values.take((values > 0).long()),
     "covariance": lambda layer, values: values @ (values[:, 0].T @ values[:, 0]) / 50,
     "similarity": lambda layer, values: ((values[:, 0] @ values[:, 0].T).softmax(1) @ values[:, 0])[:, None],
     "sorted": lambda layer, values: values[values[:, 0, 0].argsort()],

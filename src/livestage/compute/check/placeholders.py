@@ -7,7 +7,7 @@ the batch, masks and positions their values, which PyTorch and `transformers` re
 import contextlib
 import mmap
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -35,9 +35,9 @@ class Placeholders(TorchDispatchMode):
         self._new_storages: weakref.WeakSet[torch.UntypedStorage] = weakref.WeakSet()
         """Of tensors that took their shape or dtype from a placeholder."""
 
-    @contextlib.contextmanager
-    def replace_new_parameters(self) -> Iterator[None]:
-        replacements = WeakIdKeyDictionary()
+    def run_build(self, build: Callable[[], nn.Module]) -> nn.Module:
+        """Return the module of `build`, with placeholders for the parameters that it registers."""
+        replacements, owners = WeakIdKeyDictionary(), weakref.WeakValueDictionary[int, nn.Module]()
 
         def replace_parameter(module: nn.Module, name: str, parameter: nn.Parameter) -> Any:
             if parameter not in replacements:
@@ -48,8 +48,17 @@ class Placeholders(TorchDispatchMode):
                 vars(replacements[parameter]).update(vars(parameter))
             return replacements[parameter]
 
-        with nn.modules.module.register_module_parameter_registration_hook(replace_parameter), self:
-            yield
+        register_hook = nn.modules.module.register_module_parameter_registration_hook
+        with contextlib.suppress(Exception), register_hook(replace_parameter), self:
+            return build()
+        # The build needs the values of its parameters, so they have memory until it ends.
+        with register_hook(lambda owner, *_: owners.update({id(owner): owner})):
+            module = build()
+        with register_hook(replace_parameter):
+            for owner in list(owners.values()):
+                for name, parameter in list(owner.named_parameters(recurse=False, remove_duplicate=False)):
+                    setattr(owner, name, parameter)
+        return module
 
     def replace_saved_tensors(self) -> Any:
         """In this context, autograd does not keep every layer's attention mask."""
@@ -81,6 +90,10 @@ class Placeholders(TorchDispatchMode):
         if is_random and name.endswith("_") and args[0].untyped_storage() in self._new_storages:
             self._storages.add(args[0].untyped_storage())  # Such as a mask of dropout.
             return args[0]
+        if name == "view" and are_placeholders[0]:  # A meta kernel's strides can differ from the CPU's.
+            with contextlib.suppress(RuntimeError):
+                return operator(*args, **options)
+            return self._create_like(_create_meta_tensor(args[0]).reshape(args[1]))
         if not any(are_placeholders) or is_view:
             return operator(*args, **options)
         if is_factory(name) and not is_random:  # A global cache may keep the result, so it needs its values.

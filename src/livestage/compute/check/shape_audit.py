@@ -43,8 +43,7 @@ class ShapeAudit:
 
     @cached_property
     def _unsplit(self) -> UnsplitModel:
-        with self._placeholders.replace_new_parameters():
-            unsplit = UnsplitModel(self._config, chains_stages=True)
+        unsplit = UnsplitModel(self._config, chains_stages=True, run_build=self._placeholders.run_build)
         release_freed_memory()  # The build may have loaded a checkpoint.
         return unsplit
 
@@ -55,13 +54,17 @@ class ShapeAudit:
             return False
         row_count = actual_count = max(2, shapes[0][0])
         try:
-            with suppress_output(), warnings.catch_warnings(action="ignore"):
+            with (
+                suppress_output(),
+                warnings.catch_warnings(action="ignore"),
+                # A cache could keep a placeholder, whose zeros the real passes would then read.
+                self._unsplit.global_variables.undo_writes(),
+            ):
                 actual = self._audit_rows(rows, row_count)
                 row_count = _find_prime(max(row_count, _MIN_ROW_COUNT), actual.sizes)
                 audit = self._audit_rows(rows, row_count)
-                if (
-                    missed := actual.call_sites.keys() - audit.call_sites.keys()
-                ):  # It may have filled a cache.
+                missed = actual.call_sites.keys() - audit.call_sites.keys()
+                if missed:  # The first run may have filled a cache.
                     missed &= self._audit_rows(rows, actual_count).call_sites.keys()
         except UnsplitModelError as error:
             raise create_row_error(

@@ -33,11 +33,10 @@ def create_outline(module: nn.Module, own_parameters: Container[nn.Parameter]) -
             copies[id(original)] = object.__new__(type(original))
             # A tied parameter that an earlier stage stores is a plain attribute.
             tied = {name: item for name, item in vars(original).items() if type(item) is nn.Parameter}
+            parameters = dict(original._parameters.items()) | tied  # TorchScript's is no dict.
             vars(copies[id(original)]).update(
                 {name: item for name, item in vars(original).items() if name not in tied},
-                _parameters={
-                    name: copy_parameter(item) for name, item in (original._parameters | tied).items()
-                },
+                _parameters={name: copy_parameter(item) for name, item in parameters.items()},
                 _modules={
                     name: None if item is None else copy_module(item)
                     for name, item in original._modules.items()

@@ -44,14 +44,10 @@ def create_view(
         return functools.partial(UnsplitView, module, module.get_root(), first_names=first_names[module])
     if build_unsplit is not None and other_layers.get(module):  # Model code may refer to these layers.
         return functools.partial(UnsplitView, module, build_unsplit(), first_names=first_names[module])
-    variables = GlobalVariables(model, module)
-    variables.accept_changes()
-    try:
+    with GlobalVariables(model, module).undo_writes():  # A cache could keep a meta tensor.
         stages = [
             module if index == stage else _build_outline(config, index) for index in range(config.stage_count)
         ]
-    finally:
-        variables.discard_changes()
     return functools.partial(UnsplitView, module, module, root_members=merge_members(stages, module))
 
 
