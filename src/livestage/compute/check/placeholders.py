@@ -12,18 +12,26 @@ from typing import Any
 
 import torch
 from torch import nn
+from torch.utils._mode_utils import no_dispatch
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_map_only
 from torch.utils.weak import WeakIdKeyDictionary
 
-from livestage.compute.contract.row_audit import is_factory, list_tensors
+from livestage.compute.contract.row_audit import is_factory, list_operands
 from livestage.storage.memory import release_freed_memory
 
 _MIN_RELEASED_BYTES = 8 << 20
 
 
 def _create_meta_tensor(tensor: torch.Tensor) -> torch.Tensor:
-    return torch.empty_strided(tensor.shape, tensor.stride(), dtype=tensor.dtype, device="meta")
+    with no_dispatch():
+        return torch.empty_strided(tensor.shape, tensor.stride(), dtype=tensor.dtype, device="meta")
+
+
+def _describe_argument(value: Any) -> Any:
+    if isinstance(value, torch.Tensor):
+        return value.shape, value.stride(), value.dtype
+    return list(map(_describe_argument, value)) if isinstance(value, list | tuple) else value
 
 
 class Placeholders(TorchDispatchMode):
@@ -34,6 +42,12 @@ class Placeholders(TorchDispatchMode):
         self._storages: weakref.WeakSet[torch.UntypedStorage] = weakref.WeakSet()
         self._new_storages: weakref.WeakSet[torch.UntypedStorage] = weakref.WeakSet()
         """Of tensors that took their shape or dtype from a placeholder."""
+        self._meta_results: dict[tuple[Any, str], Any] = {}
+        """Meta kernels run in Python, and a model's layers repeat their shapes."""
+
+    def __exit__(self, *exception: Any) -> None:
+        self._meta_results.clear()
+        super().__exit__(*exception)  # type: ignore[no-untyped-call]
 
     def run_build(self, build: Callable[[], nn.Module]) -> nn.Module:
         """Return the module of `build`, with placeholders for the parameters that it registers."""
@@ -84,7 +98,7 @@ class Placeholders(TorchDispatchMode):
 
     def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         options, name = kwargs or {}, operator.overloadpacket.__name__
-        are_placeholders = list(map(self._contains_tensor, list_tensors((args, options))))
+        are_placeholders = list(map(self._contains_tensor, list_operands((*args, *options.values()))))
         is_view = operator.is_view or torch.Tag.inplace_view in operator.tags
         is_random = torch.Tag.nondeterministic_seeded in operator.tags
         if is_random and name.endswith("_") and args[0].untyped_storage() in self._new_storages:
@@ -111,6 +125,9 @@ class Placeholders(TorchDispatchMode):
     def _infer_result(self, operator: Any, arguments: Any, options: dict[str, Any]) -> Any:
         if options.get("device") == torch.device("meta"):
             return operator(*arguments, **options)
-        arguments, options = tree_map_only(torch.Tensor, _create_meta_tensor, (arguments, options))
-        result = operator(*arguments, **{key: item for key, item in options.items() if key != "device"})
-        return tree_map_only(torch.Tensor, self._create_like, result)
+        key = operator, repr([*map(_describe_argument, (*arguments, *options.values())), *options])
+        if key not in self._meta_results:
+            arguments, options = tree_map_only(torch.Tensor, _create_meta_tensor, (arguments, options))
+            options.pop("device", None)
+            self._meta_results[key] = operator(*arguments, **options)
+        return tree_map_only(torch.Tensor, self._create_like, self._meta_results[key])
