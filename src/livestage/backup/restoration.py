@@ -156,7 +156,10 @@ def _wait_for_nodes(client: Client, backup: Backup) -> tuple[Reports, list[str]]
         if not waiting and (not absent_workers or elapsed_s > TIMEOUTS.trend_s):
             return reports, sorted(absent_workers)
         if waiting and elapsed_s > (client.timeout_s or TIMEOUTS.absence_s):
-            raise UnavailableError(f"{format_names(waiting)} cannot read the metadata store; start etcd")
+            raise UnavailableError(
+                f"{format_names(waiting)} cannot read the metadata store; start etcd, and check that "
+                "store.endpoints in coordinator.toml lists its current members"
+            )
         time.sleep(POLL_INTERVAL_S)
 
 
@@ -200,10 +203,13 @@ def _create_values(client: Client, backup: Backup, reports: Reports) -> dict[str
     if schema.COORDINATORS_KEY in values or any(
         {*item.coordinators} != {*endpoints} for item in reports.values()
     ):
-        version = schema.decode_value(
-            values, schema.COORDINATORS_KEY, CoordinatorSet, CoordinatorSet()
-        ).version
-        coordinator_set = replace(CoordinatorSet.from_config(endpoints), version=version + 1)
+        stored = schema.decode_value(values, schema.COORDINATORS_KEY, CoordinatorSet, CoordinatorSet())
+        coordinator_set = replace(
+            CoordinatorSet.from_config(endpoints),
+            version=stored.version + 1,
+            # An earlier coordinator's configuration still lists the removed etcd members.
+            store_endpoints=stored.store_endpoints if {*stored.endpoints} == {*endpoints} else (),
+        )
         values[schema.COORDINATORS_KEY] = schema.encode_value(coordinator_set)
     positions = sorted({item.position for report in reports.values() for item in report.empty_witnesses})
     lineage = schema.decode_lineage(values).add_abandoned_terms(
