@@ -78,6 +78,10 @@ A branch on a shape can reach code that `check` did not run. For a step with a n
 Code that runs on the microbatch but not on the prime, as after `if len(x) % 2 == 0`, is a finding too. A placeholder is an untouched mapping of zeros on the CPU. An operator that gets one takes its result's shape from the meta kernel, and computes nothing. Masks and positions stay real.
 The 40 small `transformers` configurations keep their outcomes: 37 pass, and the three mean scalers combine rows. A new shape costs the first stage 0.1 to 0.25 s of CPU time with their four layers (RWKV 0.7 s), and
 no other stage anything. A process's first audit also builds the model, and took 0.2 to 1 s. With SmolLM2's 30 layers, a new shape took 1.2 to 2.6 s, and with GPT-2's 12 under 1 s.
+Reusing the meta kernels' results between layers took SmolLM2's new shapes from 1.6, 1.7 and 1.0 s of CPU time to 0.9, 1.0 and 0.5 s (alternating runs on busy cores, two shapes each).
+Its first audit, with `from_pretrained`, takes 3.4 to 4.1 s. Holders do not share their audited shapes, so each new holder pays for them again.
+A declared global cache kept a placeholder of a frozen position table, and the real passes trained on its zeros. So the audit now undoes every write to a global variable.
+A build that fails with placeholders is repeated with weights, one stage at a time.
 
 The first form gave every `*_like` result real values, because a global cache may keep one. Dropout then drew real masks, and GPT-2 with 1,000 tokens took 26 s and 5 GB. Autograd also kept each layer's attention mask.
 

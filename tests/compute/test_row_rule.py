@@ -345,14 +345,17 @@ def test_no_width_hides_a_product_over_the_rows(width):
 
 @pytest.mark.parametrize(
     ("row_count", "message"),
-    [(36, f"mean .*{LINE} combines"), (6, f".*{LINE} runs on a microbatch but not on 7")],
+    [
+        (4 * 36, f"mean .*{LINE} combines"),
+        *((count, f".*{LINE} runs on a microbatch but not on 7") for count in (4 * 6, 4 * 6 + 1, 4 * 6 - 1)),
+    ],
 )
 def test_branch_on_a_new_row_count_halts(row_count, message):
     pipeline = start_pipeline(create_job(SizedModel, min_length=WIDTH))
     pipeline.run_step(create_batch())
     with pytest.raises(InvalidInputError, match=f"rule 'rows': {message}"):
         pipeline.run_step(
-            {name: item[np.arange(4 * row_count) % ROW_COUNT] for name, item in create_batch().items()}
+            {name: item[np.arange(row_count) % ROW_COUNT] for name, item in create_batch().items()}
         )
 
 
