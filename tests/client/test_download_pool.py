@@ -59,6 +59,8 @@ class FakeClient:
     def get_manifest(self):
         return SimpleNamespace(job_id="job", stages=self.members, fingerprint={"PYTHONHASHSEED": "42"})
 
+    get_current_manifest = get_manifest
+
     def get_status(self, timeout_s=None):
         stages = [SimpleNamespace(holders=names, learners=()) for names in self.members]
         return SimpleNamespace(

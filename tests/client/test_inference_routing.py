@@ -59,9 +59,11 @@ class Holder:
         self.pass_count, self.requested_step, self.pinned_step = 0, None, None
         downstream = [SimpleNamespace(name=item) for item in (*fleet.names, [])[stage + 1]]
         machine = SimpleNamespace(
-            view=SimpleNamespace(stage=stage, revision=None, downstream=downstream), session=self
+            view=SimpleNamespace(stage=stage, revision=None, downstream=downstream),
+            session=self,
+            is_last_stage=stage == len(fleet.names) - 1,
         )
-        self.server = InferenceServer(self, machine, self, len(fleet.names), None)
+        self.server = InferenceServer(self, machine, self, None)
         self.get_time, self.send = fleet.loop.time, partial(fleet.transmit, name)
         self.log_event = self.prepare = self.close = lambda *arguments, **fields: None
 
