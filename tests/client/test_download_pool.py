@@ -5,6 +5,7 @@ import os
 import resource
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from livestage.client import export
@@ -20,6 +21,12 @@ from livestage.transport.identity import CertificateRole
 from tests.transfer.test_export import STAGE_COUNT, create_image
 
 FAULT_OFFSET = 100_000
+
+
+class FakeManifest(msgspec.Struct):
+    job_id: str
+    stages: list
+    fingerprint: dict
 
 
 class FakeClient:
@@ -57,7 +64,7 @@ class FakeClient:
         self.workers.append(SimpleNamespace(name=name, is_draining=False, address=f"127.0.0.1:{port}"))
 
     def get_manifest(self):
-        return SimpleNamespace(job_id="job", stages=self.members, fingerprint={"PYTHONHASHSEED": "42"})
+        return FakeManifest("job", self.members, {"PYTHONHASHSEED": "42"})
 
     get_current_manifest = get_manifest
 
