@@ -137,3 +137,34 @@ The code was `6d4ce6ca`, which adds the [changes for new holders](full-size-stal
 
 [Planned changes](planned-stalls.md), [latency](step-latency.md) and [odd holders](odd-holders.md) gained on 44 machines, but the longest stall is that of the worst of 24 stages, and latency grows with them.
 The questions for 240 machines: do those gains hold, what is the largest load that keeps up, how long does a refresh of 50,000 forecasts take, and how fast is PyTorch on the same machines?
+
+All runs were of `ef3d5460` on one set of Zen 5 machines, with int8 peaks of 0.49 to 1.64 (mean 1.10) trillion multiplications a second and 15 to 91 (mean 42) GB/s. Those means
+are within 2% of the previous section's. [Performance](../docs/performance.md#the-reference-job) has each run's rate and stalls.
+
+| | 8,192 every 2 s | 16,384 every 2 s, computed once | 32,768, saturated |
+|---|---|---|---|
+| A step on 240 servers, s | 2.02, set by the feed | 1.99, set by the feed | 4.05 in the traced steps, and 3.59 over all |
+| The limit, s: cores and memory; links; latency | 0.42; 0.40; 0.12 | 0.42; 0.40; 0.12 | 1.52; 0.61; 0.12 |
+| The step over the limit | | | 2.7, and 2.4 over all |
+| Forward passes: half; 90%; last, s | 0.67; 0.89; 1.01 | 0.75; 0.97; 1.11 | 1.86; 2.23; 3.73 |
+| Backward passes | 1.49; 1.72; 1.88 | 1.59; 1.86; 2.37 | 3.92; 5.71; 8.51 |
+| Weight gradients | 1.85; 2.22; 2.70 | 1.97; 2.51; 3.06 | 5.45; 6.71; 9.52 |
+| Sums | 2.19; 2.67; 2.96 | 2.43; 2.99; 3.44 | 6.39; 7.47; 8.17 |
+| Update and vote | 2.82; 2.90; 3.00 | 3.30; 3.40; 3.60 | 8.09; 8.20; 9.81 |
+| Executors computing, until 90% have voted | 49% | 49% | 79% |
+| Waiting for activations; their gradients; the total norm; pieces and sums; the worker | 20%; 17%; 6%; 7%; 1% | 14%; 17%; 7%; 11%; 1% | 4%; 9%; 0%; 5%; 1% |
+| Sending; on disk | 20%; 2% | 17%; 4% | 22%; 6% |
+| Cores: executor, network and others; worker; stolen; idle | 48%; 6%; 2%; 45% | 49%; 5%; 2%; 44% | 74%; 6%; 3%; 18% |
+| The last ones | In one of four steps, a server with passes of 2.4 times the median and half of the work | Ordinary servers at the end of the dependency chain | In all four steps, one of two servers with passes of 1.7 to 2.2 times the median and two thirds of the work |
+
+- **The longest stall of a planned change fell from 1.52 to 0.66 s,** and the longest migration from 52 to 22 s. These are single runs on different machines, and the workers now had a bytecode cache, which shortens their start.
+- The second and third runs have twice the `microbatch_count` of the earlier ones, so their gains of 3% and 9% are not the code's alone.
+- 10,240 tokens kept up with little margin: during the reclaim, the lag grew from 3.6 to 5.9 s. No larger paced load was tried with two computations.
+- **A measuring fault.** Executors had just moved into [a session of their own](giving-way.md), and the benchmark counted a process group. So these runs have no figure for a worker's memory, and the executor's share of the cores
+  is not separated from the network's. The benchmark now follows child processes.
+- **The forecast's benchmark printed nothing.** The feed ended, and it presumably still waited for a commit after the refresh. The 115 s are from the workers' logs: 238 sessions started within 1.2 s, all ended within 0.1 s,
+  and none started again. Each stage ran about 2,040 batches. On four stages and 40 machines, beside 16,384 tokens every 4 s, the benchmark itself reported 65 s, and 0.5 s of lost training.
+- **PyTorch** made 1,365 tokens a second with 64 tokens a microbatch, and 1,292 with 128, in ten zero-bubble pipelines and steps of 30,720 tokens. Two further settings did not start within the time limit. Its shortest
+  all-reduce took 3 s of a step of 22.5 s. It was not traced, and the slowest of its 240 machines sets its pace.
+
+What stands in the way of twice the limit is now mostly the executor: it computes for 79% of 3.6 to 4.0 s, which alone is 1.9 to 2.1 times the limit.
