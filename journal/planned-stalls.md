@@ -13,7 +13,7 @@ The longest migration took 52 s, against 30 s. [Earlier work](full-size-stalls.m
 | 2.46 s, just after the notice. Six holders computed two shards, in two steps | A leaver stayed only for listed steps. A paced job lists none between two batches, but has stored three layouts for ten holders | A leaver also stays for stored layouts, unless no step has committed for 3 s |
 | 2.6 and 2.5 s on the critical path, both on a holder in its first step, at 1.9 to 2.5 times the median pass | It counted as the median, so it displaced a slower holder at once | A holder without a speed leads only if the layout needs it |
 | 2.3 and 2.6 s on one server, and a copy of 27 s | That stage's slowest holder was the copy's only source. It also wrote two checkpoints and a spill in 8 s | The next three rows |
-| On 240 machines, the copies of 52, 41 and 34 s began with such spills | Two of the three asked holders first spilled another pin, in 0.5 s. The learner asked again after 10 s, when they no longer had its version | It asks again after 0.5 s. Until it has a quarter, it switches to a version with more sources |
+| On 240 machines, the copies of 52, 41 and 34 s began with such spills | Two of the three asked holders first spilled another pin, in 0.5 s. The learner asked again after 10 s, when they no longer had its version | It asks again after 0.5 s. Until it has a chunk, it switches to a version with more sources |
 | The last three holders serve every copy and export | They are the slowest ones, and with `"auto"` they lead too | With shards, a copy first asks all holders for a pin that costs no write, and shares another learner's |
 | 60% of the pinned holders wrote a checkpoint at once | That left the pin a whole interval, which is now 100 s or more | Only a checkpoint that is due within 30 s is advanced. In such a job, a pin postpones none |
 | In the simulator, 5.0 s instead of 2.0 s after a notice | A slow holder moved up into a shard that was sized for the leaver | A leaver that has the time keeps its shard in the steps whose layouts counted it |
@@ -50,7 +50,7 @@ The other rules need uneven servers, so their figures are the longest steps of t
 | A leaver keeps its shard | 5.00 | 2.03 | Under 2.28 |
 | A leaver stays between two paced steps, with two fixed shards | 2.56 | 1.54 | 1.54 |
 
-**The costs.** A drain of a running job takes up to three more steps. A switch can discard a quarter of a copy. A third learner, or one that starts over
+**The costs.** A drain of a running job takes up to three more steps. A third learner, or one that starts over
 `max_lag_steps` later, finds all holders pinned, and makes three spill after 0.5 s. An export that outlasts a due checkpoint now causes a spill.
 
 ## Review of the earlier rules
@@ -83,3 +83,9 @@ server replays. The failing case takes 4 + 10 + 18.5 + 1 s. Only a shorter check
 
 **A copy of 12 s beside steps of 25 s, with 60 s of notice.** A successor replays no faster than the job runs, so delays must absorb the copy's 12 s. The two steps before the deadline leave
 8 s, and the next may take 5 s. That needs a copy that restarts at the commit, at its full rate, and delays from its first second. Today the copy keeps its older version, and starts a whole step further behind.
+
+## Switches that discarded chunks
+
+All figures above, and the runs on 240 machines, are of a copy that switched to a version with more sources until it had a quarter of the state. I assumed that the sources limit a copy.
+On a learner's link of 0.15 Mbps, one switched four times in 50 s, gained nothing, and downloaded 2.1 states where `test_copy_that_outlasts_the_timeouts_finishes_once_or_fails_clearly` allows 2.
+A copy now switches only before its first chunk. The migrations' times were not measured again.

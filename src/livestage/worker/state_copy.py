@@ -36,8 +36,8 @@ from livestage.worker.report import FileKind
 MAX_ROUND_COUNT = 16
 _MAX_LAG_WITHOUT_ROUND = 2
 _MAX_DIRTY_FRACTION = 0.5
-_MAX_DISCARDED_FRACTION = 0.25
-"""The part of the state that a copy downloads again, to get a version with more sources."""
+_SOURCE_SEARCH_FRACTION = 0.25
+"""Until it has this part of the state, a copy asks further holders for a pin."""
 
 
 class CopyPhase(enum.Enum):
@@ -250,9 +250,10 @@ class StateCopy:
                 self._request_pin(name, min_version, TIMEOUTS.retry_s, is_optional)
             elif name in self._version_sources:
                 self._request_pin(name, self.version, PIN_RENEWAL_INTERVAL_S)
-            elif view.head <= self.version or self._can_discard_chunks(view):
+            elif view.head <= self.version or self._is_searching_sources(view):
                 # The head is the one version on which the holders that lack `version` can agree.
-                version = view.head if name in self._other_versions else self.version
+                should_ask_head = name in self._other_versions and self._can_switch_freely(view)
+                version = view.head if should_ask_head else self.version
                 self._request_pin(name, version, TIMEOUTS.retry_s, is_optional)
             elif self._request_times.pop(name, None) is not None:
                 self._other_versions.pop(name, None)
@@ -263,9 +264,13 @@ class StateCopy:
             self._request_times[name] = self._outbox.now
             self._outbox.send(name, PinRequest(self._context.stage, min_version, is_optional))
 
-    def _can_discard_chunks(self, view: View) -> bool:
+    def _is_searching_sources(self, view: View) -> bool:
         copied_fraction = 1 - self.get_remaining_bytes() / self._context.state_bytes
-        return copied_fraction < _MAX_DISCARDED_FRACTION and not _is_awaited(view)
+        return copied_fraction < _SOURCE_SEARCH_FRACTION and not _is_awaited(view)
+
+    def _can_switch_freely(self, view: View) -> bool:
+        """A switch discards the chunks, and gains nothing if the learner's own link is the limit."""
+        return self.get_remaining_bytes() >= self._context.state_bytes and not _is_awaited(view)
 
     def _keep_progress(self, view: View) -> None:
         """A deferred copy keeps its version pinned, unless it has few chunks and the head has advanced."""
@@ -282,10 +287,10 @@ class StateCopy:
     def _should_switch_version(self, source_count: int, view: View) -> bool:
         """`source_count` peers offer another version. A switch can repeat the copy, so it waits for a source.
 
-        A source that also trains gives a third of a link, so an early switch to more sources pays.
+        A source that also trains gives a third of a link, so more sources pay before the first chunk.
         """
         if self.is_receiving:
-            return source_count > len(self._version_sources) and self._can_discard_chunks(view)
+            return source_count > len(self._version_sources) and self._can_switch_freely(view)
         # A source on a congested link offers its pin again after its reads have timed out.
         can_return = not view.is_urgent and any(
             p.name in self._version_sources for p in view.get_other_members()
