@@ -56,7 +56,8 @@ def test_command_lines_parse():
 
 
 def test_known_issues_name_existing_tests_and_every_file_with_an_expected_failure():
-    references = re.findall(r"`(\w+)::(\w+)", (ROOT / "README.md").read_text().partition("### ")[2])
+    page = (ROOT / "docs" / "known-issues.md").read_text()
+    references = re.findall(r"`(\w+)::(\w+)", page.partition("## ")[2])
     sources = [(path.stem, path.read_text()) for path in (ROOT / "tests").rglob("test_*.py")]
     for module, test in references:
         assert any(stem == f"test_{module}" and f"def test_{test}(" in text for stem, text in sources), test
