@@ -9,6 +9,7 @@ import contextlib
 import itertools
 import os
 import statistics
+import sys
 import tempfile
 import threading
 import time
@@ -18,6 +19,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livestage.cli.options import create_client
+from livestage.client.errors import WaitTimeoutError
 from livestage.client.inference import runner
 from livestage.forecasting.fleet_forecast import FleetForecaster
 from livestage.forecasting.series import Series
@@ -26,6 +28,7 @@ from livestage.protocol.job import JobConfig
 
 PERIOD_S = 300
 QUEUED_BATCH_COUNT = 4
+STEP_TIMEOUT_S = 120
 
 
 @contextlib.contextmanager
@@ -79,6 +82,10 @@ def time_steps(client, function):
     first_step, start_time = client.get_status().head, time.monotonic()
     function()
     duration_s, last_step = time.monotonic() - start_time, client.get_status().head + 1
+    try:
+        client.wait_for_commit(last_step, STEP_TIMEOUT_S)
+    except WaitTimeoutError as error:
+        sys.exit(f"the call took {duration_s:.1f} s, and training has stopped: {error}")
     times = [client.wait_for_commit(step).committed_unix_s for step in range(first_step, last_step + 1)]
     return duration_s, np.diff(times).tolist()
 
