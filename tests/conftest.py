@@ -8,6 +8,8 @@ import pytest
 
 import livestage
 
+pytest.register_assert_rewrite("tests.support")
+
 # Importing the package would import PyTorch, which most tests do not need.
 runpy.run_path(str(Path(livestage.__file__).parent / "compute" / "numerics" / "environment.py"))
 

@@ -18,9 +18,9 @@ from livestage.coordinator.stores.event_history import ValidationHistory
 from livestage.protocol.errors import LivestageError
 from livestage.testbed.cluster import LocalCluster
 from livestage.transfer.export import rank_export_sources
-from tests.client.test_download_pool import FakeClient
-from tests.coordinator.test_history_integrity import RESULT, MemoryStore
 from tests.operations.helpers import commit_batches, create_batch, create_job
+from tests.support.download_client import FakeClient
+from tests.support.stores import RESULT, MemoryStore
 
 HUNG_WRITE_SOURCE = (
     "import time; from livestage.client.download_process import ExtentWriter; "

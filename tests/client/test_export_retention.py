@@ -13,7 +13,7 @@ from livestage.storage.files import lock_directory
 from livestage.storage.snapshot_check import check_snapshot
 from livestage.testbed.cluster import LocalCluster
 from tests.operations.helpers import commit_batches, create_job
-from tests.storage.test_log import flip_byte
+from tests.support.bit_flips import flip_byte
 
 
 @pytest.mark.cluster

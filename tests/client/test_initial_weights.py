@@ -14,7 +14,7 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.storage.snapshot_check import verify_snapshot
 from livestage.storage.snapshots import write_snapshot
 from tests.client.job_model import JobModel
-from tests.storage.test_snapshots import create_image
+from tests.support.snapshot_images import create_image
 
 STEP = 42
 SAME, CHANGED, RESIZED = np.float32([[1, 2, 3]]), np.float32([[1, 2, 4]]), np.float32([[1, 2]])

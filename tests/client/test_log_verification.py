@@ -27,7 +27,7 @@ from tests.commands import run_command
 from tests.compute.models import create_batch, create_job
 from tests.compute.pipeline import LocalPipeline
 from tests.replay.logs import create_entry, write_log
-from tests.storage.test_log import flip_byte
+from tests.support.bit_flips import flip_byte
 
 STEP_COUNT = 10
 FLIP_COUNT = 60

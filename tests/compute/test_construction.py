@@ -17,7 +17,7 @@ from tests.compute.components import WIDTH
 from tests.compute.composed import Composed, create_batch, create_job, start_pipeline
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import update_pipeline
-from tests.compute.test_split_models import ProjectingForecaster
+from tests.support.projecting_model import ProjectingForecaster
 
 INITIALIZERS = {
     "normal": nn.init.normal_,

@@ -14,7 +14,7 @@ from tests.compute.revisions import (
     start_successor,
     update_pipeline,
 )
-from tests.compute.test_frozen_optimizers import GroupDecayingSGD, GroupedModel
+from tests.support.optimizer_models import GroupDecayingSGD, GroupedModel
 
 
 def list_trained_parameters(module):

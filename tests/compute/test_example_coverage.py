@@ -9,7 +9,7 @@ from livestage.protocol.errors import InvalidInputError
 from tests.compute.components import Dense
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.split_jobs import BATCHES, create_job
-from tests.compute.test_training_loop_code import Base
+from tests.support.training_loop_model import Base
 
 
 class LayerSchedule(Base):

@@ -19,6 +19,7 @@ from livestage.protocol.batches import encode_batch
 from livestage.protocol.config_files import save_config
 from tests.compute.models import Regressor, create_batch, create_job
 from tests.compute.pipeline import LocalPipeline
+from tests.support.pipeline_successors import load_version
 
 WIDTH = 70
 
@@ -111,13 +112,6 @@ def create_wide_job(kind, optimizer="adamw", precision="int8"):
 
 def create_pipeline(kind="plain", optimizer="adamw", precision="int8"):
     return LocalPipeline(create_wide_job(kind, optimizer, precision))
-
-
-def load_version(pipeline, source):
-    pipeline.step = source.step
-    for executor, source_executor in zip(pipeline.executors, source.executors, strict=True):
-        executor.load(source_executor.capture())
-    return pipeline
 
 
 def compute_gradients(pipeline):

@@ -20,17 +20,9 @@ from tests.compute.composed import (
     start_pipeline,
 )
 from tests.compute.modules import Unmodified
+from tests.support.compute_jobs import MODULE_CLASSES, create_named_job
 
 BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([10, 3, 12])]
-MODULE_CLASSES = [
-    *("Residual", "SkipConnections", "Branching", "EarlyExit", "CustomFunction", "Checkpointed"),
-    *("NumpyConstants", "Permuted", "SharedConstant", "StructuredResults", "Recurrent", "Normalized"),
-    "ParameterViews",
-]
-
-
-def create_named_job(module_class="Residual", split_points=("blocks.1", "blocks.3")):
-    return replace(create_job(Unmodified, module_class=module_class), split_points=split_points)
 
 
 @pytest.mark.parametrize(

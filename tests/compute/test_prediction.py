@@ -15,9 +15,8 @@ from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.inference import InferenceOptions, ResultKind, decode_output
 from tests.compute.composed import create_batch, create_job
-from tests.compute.test_partition import create_named_job
-from tests.compute.test_transformers import LANGUAGE_JOB
 from tests.compute.validations import run_unsplit, train_and_run
+from tests.support.compute_jobs import LANGUAGE_JOB, create_named_job
 
 BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([12, 1, 9])]
 OPTIONS = InferenceOptions(ResultKind.OUTPUT)

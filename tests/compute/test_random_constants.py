@@ -15,7 +15,7 @@ from tests.compute.components import WIDTH
 from tests.compute.composed import Composed, create_job
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import update_pipeline
-from tests.compute.test_resplit import BATCHES, export_successor
+from tests.support.pipeline_successors import BATCHES, export_successor
 
 
 class Projection(nn.Module):

@@ -5,7 +5,6 @@ from unittest import mock
 import pytest
 import safetensors.torch
 import torch
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from livestage.compute.manifest import build_manifest
@@ -16,7 +15,7 @@ from livestage.replay.recovery import recover_stages
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import run_command
 from tests.compute import components, sharded
-from tests.compute.composed import create_batch, create_job, start_pipeline
+from tests.compute.composed import create_job, start_pipeline
 from tests.compute.resplit_models import (
     CountingModel,
     GroupedModel,
@@ -24,20 +23,13 @@ from tests.compute.resplit_models import (
     IndexedOptimizerModel,
     StageBufferModel,
 )
-
-BATCHES = [create_batch(seed) for seed in range(6)]
+from tests.support.pipeline_successors import BATCHES, export_successor
 
 
 def create_module_job(module_class):
     return replace(
         create_job(sharded.Unmodified, module_class=module_class), split_points=("blocks.1", "head")
     )
-
-
-def export_successor(pipeline, path, stage_count, split_points=UNSET):
-    pipeline.export(path, full_state=True)
-    job = replace(pipeline.job, stage_count=stage_count, split_points=split_points, stage_layers=UNSET)
-    return replace(job, initial_snapshot=str(path))
 
 
 def load_trained_tensors(pipeline, directory):

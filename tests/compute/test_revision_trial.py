@@ -8,12 +8,13 @@ from torch.optim import lr_scheduler
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.state import schedule
 from livestage.compute.state.object_graph import ObjectGraph
-from tests.compute import settings_models, test_schedule_continuity
+from tests.compute import settings_models
 from tests.compute.composed import create_batch
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import create_configured_job, update_pipeline
 from tests.compute.settings_models import Configured
 from tests.compute.sharded import RowWeighted
+from tests.support import observing_scheduler
 
 PERIOD = 4
 SWITCH_STEPS = (PERIOD, PERIOD + 1)
@@ -44,9 +45,7 @@ SCHEDULERS = {
         optimizer, PERIOD, eta_min=gamma / 100
     ),
     "resetting": ResettingScheduler,
-    "observing": lambda optimizer, gamma: test_schedule_continuity.ObservingScheduler(
-        optimizer, "read_weight"
-    ),
+    "observing": lambda optimizer, gamma: observing_scheduler.ObservingScheduler(optimizer, "read_weight"),
 }
 
 

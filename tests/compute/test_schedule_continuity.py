@@ -12,7 +12,6 @@ from torch import nn
 from torch.optim import lr_scheduler
 
 from livestage.compute.manifest import build_manifest
-from livestage.compute.state.attribute_values import MAX_ATTRIBUTE_CHARACTERS
 from livestage.protocol.job import COMPUTE_VERSION, LegacyRevision
 from tests.compute.components import Dense
 from tests.compute.pipeline import LocalPipeline
@@ -27,6 +26,7 @@ from tests.compute.revisions import (
     update_pipeline,
 )
 from tests.compute.settings_models import Configured
+from tests.support.observing_scheduler import ObservingScheduler
 
 Counts = collections.namedtuple("Counts", ["step_count"])
 
@@ -93,29 +93,6 @@ class RestartingScheduler(lr_scheduler.LRScheduler):
         self.last_epoch = (self.last_epoch + 1) % 3
         for group in self.optimizer.param_groups:
             group["lr"] *= self.gamma
-
-
-class ObservingScheduler(lr_scheduler.LRScheduler):
-    def __init__(self, optimizer, action):
-        self.action, self.history = action, []
-        super().__init__(optimizer)
-
-    def get_lr(self):
-        parameter, value = self.optimizer.param_groups[0]["params"][0], 0.1
-        match self.action if self.last_epoch == 2 else None:
-            case "read_weight":
-                value = parameter.detach().norm().item()
-            case "read_momentum":
-                value = self.optimizer.state.get(parameter)["momentum_buffer"].norm().item()
-            case "write_weight":
-                parameter.data.mul_(0.5)
-            case "write_momentum":
-                self.optimizer.state[parameter]["momentum_buffer"].zero_()
-            case "clear_state":
-                self.optimizer.state.clear()
-            case "keep_history":
-                self.history += ["0" * MAX_ATTRIBUTE_CHARACTERS]
-        return [group["lr"] / (1 + value + len(self.history)) for group in self.optimizer.param_groups]
 
 
 def create_advanced_scheduler(optimizer):

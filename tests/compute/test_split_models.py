@@ -7,14 +7,11 @@ import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
-from torch import nn
 
 from livestage.cli.main import main
 from livestage.compute.executor import TorchStageExecutor
 from livestage.compute.manifest import build_manifest, build_revised_manifest
-from livestage.compute.model import ModuleModel
 from livestage.forecasting.evaluation import load_forecaster
-from livestage.forecasting.window_model import WindowModel
 from livestage.forecasting.windows import build_window_batch, compute_normalization
 from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
@@ -23,6 +20,7 @@ from tests.compute import split_models as models
 from tests.compute.composed import assert_equals_unsplit, create_batch, start_pipeline
 from tests.compute.split_jobs import BATCHES, UNEVEN_BATCHES, create_job
 from tests.compute.validations import assert_loss_equals_unsplit, train_and_validate
+from tests.support.projecting_model import ProjectingForecaster
 
 
 @pytest.mark.parametrize(
@@ -183,23 +181,6 @@ def test_update_that_turns_on_amsgrad_trains_or_is_refused():
             executor.load(previous.capture())
         pipeline.executors = executors
     assert pipeline.run_step(BATCHES[2]).is_finite
-
-
-class DrawnProjection(nn.Linear):
-    def __init__(self):
-        super().__init__(24, 24)
-        self.register_buffer("matrix", torch.empty(24, 24).normal_(), persistent=False)
-
-    def forward(self, history):
-        return super().forward(history @ self.matrix)
-
-
-class ProjectingForecaster(WindowModel, ModuleModel):
-    source_modules = (__name__,)
-    context_length, horizon = 24, 4
-
-    def build_module(self):
-        return nn.Sequential(DrawnProjection(), nn.Linear(24, 4))
 
 
 def test_forecast_has_the_drawn_constant_of_a_module_model(tmp_path):

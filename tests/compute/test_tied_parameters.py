@@ -21,7 +21,7 @@ from tests.compute.composed import (
     start_pipeline,
 )
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.test_int8_steps import load_version
+from tests.support.pipeline_successors import load_version
 
 BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([10, 1, 3, 12])]
 MAX_GRADIENT_NORM = 0.05

@@ -20,7 +20,7 @@ from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_t
 from tests.compute.pipeline import LocalPipeline
 from tests.compute.revisions import update_pipeline
 from tests.compute.split_jobs import BATCHES, UNEVEN_BATCHES, create_job
-from tests.compute.split_models import Sequence
+from tests.support.training_loop_model import Base
 
 
 def assert_refused(job, message, batches=BATCHES):
@@ -35,18 +35,6 @@ def assert_earlier_steps_replay(job):
     """No rule refuses a committed step of an earlier `compute_version`."""
     pipeline = LocalPipeline(replace(job, compute_version=2))
     assert all(pipeline.run_step(batch).is_finite for batch in BATCHES[:2])
-
-
-class Base(Sequence):
-    def __init__(self, kind="", rate=0.1):
-        super().__init__()
-        self.kind, self.rate = kind, rate
-
-    def build_unsplit(self):
-        return nn.Sequential(Dense(), Dense())
-
-    def compute_loss_weight(self, batch):
-        return len(batch["target"])
 
 
 class WarmUp(Base):

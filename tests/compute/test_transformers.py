@@ -20,10 +20,10 @@ from livestage.protocol.job import JobConfig
 from livestage.replay import replay_log
 from livestage.testbed.cluster import LocalCluster
 from tests.compute.composed import assert_equals_unsplit, assert_restarts_keep_the_bits, start_pipeline
+from tests.support.compute_jobs import LANGUAGE_JOB
 
 ROOT = Path(__file__).parents[2]
 EXAMPLE_DIRECTORY = ROOT / "examples" / "patchtst"
-LANGUAGE_JOB = JobConfig(name="test", model="tests.compute.pretrained:LanguageModel", stage_count=4)
 
 
 def create_series_batch(seed, row_count=12):

@@ -9,15 +9,16 @@ from torch import nn
 from livestage.compute.contract.errors import ContractError
 from livestage.protocol.job import LegacyRevision
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.revisions import create_configured_job, update_pipeline
-from tests.compute.settings_models import Configured
-from tests.compute.test_revision_merge import (
+from tests.compute.revisions import (
     FIRST_BATCHES,
     LATER_BATCHES,
     assert_same_bits,
+    create_configured_job,
     run_steps,
     start_successor,
+    update_pipeline,
 )
+from tests.compute.settings_models import Configured
 
 
 class CountingModel(Configured):

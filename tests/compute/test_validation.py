@@ -8,9 +8,8 @@ from msgspec.structs import replace
 from livestage.protocol.errors import InvalidInputError
 from tests.compute import components
 from tests.compute.composed import IGNORED_LABEL, Composed, create_batch, create_job
-from tests.compute.test_partition import MODULE_CLASSES, create_named_job
-from tests.compute.test_transformers import LANGUAGE_JOB
 from tests.compute.validations import assert_loss_equals_unsplit, run_unsplit, train_and_validate
+from tests.support.compute_jobs import LANGUAGE_JOB, MODULE_CLASSES, create_named_job
 
 BATCHES = [create_batch(seed, row_count) for seed, row_count in enumerate([12, 3, 9])]
 LAYERS_WITHOUT_REFERENCE = {

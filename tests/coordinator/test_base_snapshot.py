@@ -1,8 +1,5 @@
 """The snapshot behind a trimmed log is scrubbed and repaired, and damage does not spread."""
 
-from collections.abc import Iterator
-
-import msgspec
 import pytest
 
 from livestage.protocol.digests import compute_digest
@@ -10,30 +7,15 @@ from livestage.storage.files import write_file_atomically
 from livestage.storage.log import LogReader
 from livestage.storage.snapshot_check import SnapshotSummary
 from tests.simulation.node import Node
-from tests.simulation.scenarios import stop_feed, wait_for_setup
-from tests.simulation.settings import Settings
-from tests.simulation.simulation import Simulation, create_simulation
-
-PATH = "log/base.safetensors"
-BASE_STEP = 12 + Settings().trim_margin_steps
-TENSORS = bytes(3 << 20)
-HEADER = msgspec.json.encode(
-    {"__metadata__": {"step": str(BASE_STEP), "digest": compute_digest(TENSORS).hex()}}
+from tests.simulation.simulation import Simulation
+from tests.support.trimmed_logs import (
+    BASE_STEP,
+    HEADER,
+    PATH,
+    SNAPSHOT,
+    TENSORS,
+    simulation,  # noqa: F401
 )
-SNAPSHOT = len(HEADER).to_bytes(8, "little") + HEADER + TENSORS
-
-
-@pytest.fixture
-def simulation() -> Iterator[Simulation]:
-    with create_simulation() as simulation:
-        simulation.warm_up()
-        wait_for_setup(simulation, lambda: simulation.history.head > BASE_STEP, "a log to trim")
-        stop_feed(simulation)
-        for node in simulation.cluster.coordinators:
-            write_file_atomically(node.disk, PATH, [SNAPSHOT])
-            node.process.machine.trim_log(lambda result: None)
-        simulation.scheduler.run_for(1)
-        yield simulation
 
 
 def damage_snapshot(node: Node) -> None:
@@ -43,7 +25,9 @@ def damage_snapshot(node: Node) -> None:
 @pytest.mark.parametrize("intact_index", range(3))
 @pytest.mark.parametrize("fault", ["flipped_bit", "deleted_file", "empty_disk"])
 def test_one_intact_snapshot_repairs_the_others(
-    simulation: Simulation, fault: str, intact_index: int
+    simulation: Simulation,  # noqa: F811
+    fault: str,
+    intact_index: int,
 ) -> None:
     cluster = simulation.cluster
     damaged, other = (node for index, node in enumerate(cluster.coordinators) if index != intact_index)
@@ -63,7 +47,7 @@ def test_one_intact_snapshot_repairs_the_others(
     assert any(PATH in incident.message for incident in cluster.get_status().incidents)
 
 
-def test_intact_snapshots_cause_no_incident_and_leave_no_partial_copy(simulation: Simulation) -> None:
+def test_intact_snapshots_cause_no_incident_and_leave_no_partial_copy(simulation: Simulation) -> None:  # noqa: F811
     disk = simulation.cluster.coordinators[0].disk
     disk.write(PATH + ".partial", 0, [HEADER])
     simulation.scheduler.run_for(65)
@@ -74,7 +58,10 @@ def test_intact_snapshots_cause_no_incident_and_leave_no_partial_copy(simulation
 @pytest.mark.parametrize("damaged_index", range(2))
 @pytest.mark.parametrize("wrong_step", [BASE_STEP - 1, BASE_STEP + 4000])
 def test_copy_with_a_wrong_step_is_never_published(
-    simulation: Simulation, monkeypatch: pytest.MonkeyPatch, wrong_step: int, damaged_index: int
+    simulation: Simulation,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+    wrong_step: int,
+    damaged_index: int,
 ) -> None:
     """The tensors of the damaged file are intact, and its coordinator has not scrubbed it yet."""
     cluster = simulation.cluster

@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 from livestage.provisioning.fleet import create_fleet
-from tests.operations.test_fleet import FLEET, MANIFEST
+from tests.support.fleets import FLEET, MANIFEST
 
 PROGRAM = """
 import contextlib, signal, sys, weakref

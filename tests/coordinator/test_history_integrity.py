@@ -1,7 +1,6 @@
 """No flipped bit in the stored events, validation results or curve gives a wrong answer."""
 
 import asyncio
-from collections.abc import Iterator
 
 import msgspec
 from msgspec.structs import replace
@@ -10,11 +9,9 @@ from livestage.coordinator.events import Observation
 from livestage.coordinator.stores.event_history import EventHistory, ValidationHistory
 from livestage.protocol.health import Severity
 from livestage.protocol.history import CurvePoint, Event
-from livestage.protocol.metadata import Transaction, TransactionResult
 from livestage.protocol.validation import ValidationResult
-from tests.coordinator.test_store_integrity import flip_bit
+from tests.support.stores import RESULT, MemoryStore
 
-RESULT = ValidationResult(name="a", step=3, loss=0.5, metrics={"error": 0.25}, row_count=8, unix_time=9.0)
 EVENT = Event(9.0, "test", Severity.OK, "message")
 POINT = CurvePoint(
     step=1,
@@ -27,25 +24,6 @@ POINT = CurvePoint(
     min_loss=0.25,
     max_loss=0.75,
 )
-
-
-class MemoryStore:
-    def __init__(self) -> None:
-        self.values: dict[str, bytes] = {}
-
-    def execute(self, transaction: Transaction, callback) -> None:
-        assert all(self.values.get(key) == value for key, value in transaction.compares.items())
-        self.values |= transaction.puts
-        values = {key: value for key, value in self.values.items() if key.startswith(transaction.reads)}
-        callback(TransactionResult(is_applied=True, values=values))
-
-    def flip_each_bit(self) -> Iterator[str]:
-        """Yield the key of each flipped bit."""
-        intact_values = dict(self.values)
-        for key, value in intact_values.items():
-            for bit in range(8 * len(value)):
-                self.values = intact_values | {key: flip_bit(value, bit)}
-                yield key
 
 
 def test_flipped_bit_changes_no_validation_result() -> None:

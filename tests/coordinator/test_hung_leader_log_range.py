@@ -9,8 +9,8 @@ import pytest
 from livestage.coordinator.api import log_routes
 from livestage.protocol.api import LogInfo
 from livestage.protocol.errors import InvalidInputError
-from tests.coordinator.test_base_snapshot import simulation as trimmed_simulation  # noqa: F401
-from tests.operations.test_local_log_reads import capture_request
+from tests.support.log_reads import capture_request
+from tests.support.trimmed_logs import simulation as trimmed_simulation  # noqa: F401
 
 
 @pytest.mark.parametrize("has_trigger", [True, False])

@@ -10,10 +10,9 @@ import pytest
 from livestage.coordinator.api import log_routes
 from livestage.protocol.api import LogInfo
 from tests.coordinator.calls import call_method
-from tests.coordinator.test_base_snapshot import BASE_STEP
-from tests.coordinator.test_base_snapshot import simulation as trimmed_simulation  # noqa: F401
-from tests.coordinator.test_peer_log_reads import elect_empty_coordinator
-from tests.operations.test_local_log_reads import capture_request
+from tests.support.log_reads import capture_request, elect_empty_coordinator
+from tests.support.trimmed_logs import BASE_STEP
+from tests.support.trimmed_logs import simulation as trimmed_simulation  # noqa: F401
 
 
 @pytest.mark.parametrize("has_trigger", [True, False])

@@ -23,8 +23,9 @@ from tests.simulation.executor import NORMAL_BATCH
 from tests.simulation.node import Node
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
-from tests.simulation.test_histories import StoppedFleet
-from tests.simulation.test_rollbacks import assert_refusal, drop_messages, start_job
+from tests.support.simulated_faults import drop_messages
+from tests.support.simulated_rollbacks import assert_refusal, start_job
+from tests.support.stopped_fleet import StoppedFleet
 
 
 @pytest.fixture

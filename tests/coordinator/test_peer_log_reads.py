@@ -7,13 +7,15 @@ from msgspec.structs import replace
 from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.log.peer_log import MAX_CONCURRENT_DOWNLOADS
 from livestage.coordinator.log.reader import SEARCH_TIMEOUT_S
-from livestage.coordinator.log.replica import LogReplica
-from livestage.storage.log import LogWriter
 from livestage.storage.log_format import HEADER_SIZE
-from tests.coordinator.calls import call_method, get_followers, wait_until
-from tests.operations.test_health_reports import HUNG_DISK_SLOWDOWN
+from tests.coordinator.calls import call_method, get_followers
 from tests.simulation.scenarios import stop_feed, wait_for_setup
 from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
+from tests.support.log_reads import (
+    refilling_leader,  # noqa: F401
+    restore_other_log,
+)
+from tests.support.simulated_faults import HUNG_DISK_SLOWDOWN
 
 
 @pytest.mark.parametrize("has_trigger", [True, False])
@@ -53,36 +55,7 @@ def test_log_is_readable_with_full_leader_disk():
         assert [entry.record.step for entry in entries] == [head]
 
 
-def elect_empty_coordinator(simulation, monkeypatch):
-    """Replace a follower's disk, suspend the refill of its log, and make it the only candidate."""
-    cluster, node = simulation.cluster, get_followers(simulation)[0]
-    monkeypatch.setattr(LogReplica, "_start_download", lambda self: None)
-    cluster.replace_disk(node)
-    cluster.start_node(node)
-    simulation.scheduler.run_for(10)
-    for other in cluster.coordinators:
-        if other is not node:
-            election = other.process.machine.node.election
-            monkeypatch.setattr(election, "_can_lead", lambda: False)
-            election.step_down()
-    wait_for_setup(simulation, lambda: cluster.get_leader() is node, "the empty coordinator's term")
-    wait_for_setup(simulation, lambda: node.process.machine.node.log.last_step == 0, "an empty log")
-
-
-@pytest.fixture
-def refilling_leader(monkeypatch):
-    """Yield the simulation, and the entry of step 1, which only the followers have."""
-    with create_simulation() as simulation:
-        simulation.warm_up()
-        copy = simulation.cluster.get_leader().process.machine.node.copy
-        wait_until(simulation, lambda: copy.get_state().archived_step > 10, 300)
-        stop_feed(simulation)
-        (entry,) = call_method(simulation, "read_entries", 1, 1)
-        elect_empty_coordinator(simulation, monkeypatch)
-        yield simulation, entry
-
-
-def test_refilling_leader_serves_the_log(refilling_leader):
+def test_refilling_leader_serves_the_log(refilling_leader):  # noqa: F811
     simulation, entry = refilling_leader
     batch = entry.record.batch
     assert call_method(simulation, "read_entries", 1, 1) == [entry]
@@ -94,7 +67,7 @@ def test_refilling_leader_serves_the_log(refilling_leader):
     assert isinstance(call_method(simulation, "read_local_commits", 1, 1), UnavailableError)
 
 
-def test_peer_of_unverified_history_is_not_read(refilling_leader, monkeypatch):
+def test_peer_of_unverified_history_is_not_read(refilling_leader, monkeypatch):  # noqa: F811
     simulation, _ = refilling_leader
     machine, results = simulation.cluster.get_leader().process.machine, []
     with monkeypatch.context() as patch:
@@ -117,21 +90,8 @@ def test_failed_peer_reads_are_repeated_while_the_disk_hangs():
         assert sorted(entry.record.step for (entry,) in results) == list(steps)
 
 
-def restore_other_log(simulation, node, entry):
-    """Restart `node` with its own copy of the store, and a log whose only step is of another history."""
-    manifest = node.process.machine.manifest
-    simulation.cluster.kill_node(node)
-    for name in node.disk.list_directory("log"):
-        if name.endswith(".segment"):
-            node.disk.delete(f"log/{name}")
-    record = replace(entry.record, batch=replace(entry.record.batch, source="other"))
-    LogWriter(node.disk, manifest).append_entries([entry._replace(record=record)])
-    simulation.cluster.start_node(node)
-    simulation.scheduler.run_for(5)
-
-
 @pytest.mark.parametrize("follower_index", range(2))
-def test_short_peer_log_of_another_history_is_not_read(refilling_leader, follower_index):
+def test_short_peer_log_of_another_history_is_not_read(refilling_leader, follower_index):  # noqa: F811
     """The peer itself compares such a log only when its refill begins."""
     simulation, entry = refilling_leader
     assert call_method(simulation, "read_entries", 1, 1) == [entry]
@@ -140,7 +100,7 @@ def test_short_peer_log_of_another_history_is_not_read(refilling_leader, followe
     assert call_method(simulation, "read_entries", 1, 1) == [entry]
 
 
-def test_peer_sends_records_without_batches(refilling_leader):
+def test_peer_sends_records_without_batches(refilling_leader):  # noqa: F811
     simulation, entry = refilling_leader
     reader = simulation.cluster.get_leader().process.machine.node.leader.log_reader._peer_log._reader
     assert call_method(simulation, "read_commits", 1, 1) == [entry.record]
@@ -152,7 +112,9 @@ def test_peer_sends_records_without_batches(refilling_leader):
 
 @pytest.mark.parametrize("is_repeated", [False, True])
 def test_slow_search_runs_once_and_only_while_its_request_is_repeated(
-    refilling_leader, monkeypatch, is_repeated
+    refilling_leader,  # noqa: F811
+    monkeypatch,
+    is_repeated,
 ):
     simulation, entry = refilling_leader
     reader = simulation.cluster.get_leader().process.machine.node.leader.log_reader

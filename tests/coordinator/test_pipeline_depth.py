@@ -16,7 +16,7 @@ from tests.simulation.layouts import record_listed_specs
 from tests.simulation.network import LinkFault
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
-from tests.simulation.test_update_overlaps import update_job
+from tests.support.simulated_commands import update_job
 
 BACKLOG = replace(Settings(), data_parallel_size=2, step_period_s=0.01, max_pending_batches=8)
 PERIOD_S, LATENCY_S = 2.0, 3.0

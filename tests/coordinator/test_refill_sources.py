@@ -6,9 +6,9 @@ from livestage.coordinator.log.replica import LogReplica
 from livestage.storage.log import LogReader
 from livestage.storage.log_format import LOG_DIRECTORY, get_segment_path
 from tests.coordinator.calls import call_method, get_followers, wait_until
-from tests.coordinator.test_peer_log_reads import restore_other_log
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.simulation import create_simulation
+from tests.support.log_reads import restore_other_log
 
 
 @pytest.fixture(params=range(2))

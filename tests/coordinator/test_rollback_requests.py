@@ -21,7 +21,6 @@ from livestage.storage.step_records import decode_step_record
 from livestage.storage.worker_disk import RECORD_DIRECTORY
 from livestage.worker import record_store
 from tests.coordinator.calls import call_method, wait_until
-from tests.coordinator.test_trim_requests import request_trim
 from tests.simulation import clients
 from tests.simulation import cluster as cluster_module
 from tests.simulation.network import LinkFault
@@ -30,8 +29,9 @@ from tests.simulation.restores import RollbackCommand
 from tests.simulation.scenarios import resume_feed, stop_feed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
-from tests.simulation.test_commands import send_request
-from tests.simulation.test_faulty_servers import TWO_HOLDERS
+from tests.support.simulated_commands import send_request
+from tests.support.simulation_settings import TWO_HOLDERS
+from tests.support.trimmed_logs import request_trim
 
 
 @pytest.fixture

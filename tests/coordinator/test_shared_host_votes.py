@@ -17,8 +17,8 @@ from livestage.coordinator.shard_votes import StageTally, find_commit, find_disa
 from livestage.protocol.quorum import get_servers
 from livestage.protocol.shards import StageAssignment
 from livestage.protocol.status import StageStatus
-from tests.coordinator import test_votes
-from tests.coordinator.test_shard_votes import FIRST, PARENT, PLAN, SECOND, WRONG, change_shard
+from tests.support import votes as unsharded_votes
+from tests.support.shard_votes import FIRST, PARENT, PLAN, SECOND, WRONG, change_shard
 
 
 def create_tally(stage_votes, servers):
@@ -39,9 +39,9 @@ def test_only_two_servers_outvote_a_worker(servers, expected):
     is_wrong = [True, True, False, False, True][: len(servers)]
     sharded = [change_shard(FIRST, forward_output=WRONG) if item else FIRST for item in is_wrong]
     assert create_tally(sharded, servers).find_outvoted_workers() == expected
-    wrong = test_votes.change_result(test_votes.FIRST, "forward_output")
-    unsharded = test_votes.name_votes(*(wrong if item else test_votes.FIRST for item in is_wrong))
-    assert votes.find_outvoted_workers(unsharded, test_votes.PARENTS[0], names) == expected
+    wrong = unsharded_votes.change_result(unsharded_votes.FIRST, "forward_output")
+    unsharded = unsharded_votes.name_votes(*(wrong if item else unsharded_votes.FIRST for item in is_wrong))
+    assert votes.find_outvoted_workers(unsharded, unsharded_votes.PARENTS[0], names) == expected
 
 
 def test_each_shard_and_sum_is_assigned_to_two_servers():
@@ -67,21 +67,21 @@ def test_separation_adds_no_work(servers):
 
 def test_larger_group_on_one_server_does_not_hide_a_quorum():
     hosts = {f"w{index}": server for index, server in enumerate("aaabc")}
-    wrong = test_votes.change_result(test_votes.FIRST, "state_digest")
-    unsharded = test_votes.name_votes(*[wrong] * 3, *[test_votes.FIRST] * 2)
-    assert [item.voters for item in votes.find_commit([unsharded], test_votes.PARENTS[:1], hosts)] == [
+    wrong = unsharded_votes.change_result(unsharded_votes.FIRST, "state_digest")
+    unsharded = unsharded_votes.name_votes(*[wrong] * 3, *[unsharded_votes.FIRST] * 2)
+    assert [item.voters for item in votes.find_commit([unsharded], unsharded_votes.PARENTS[:1], hosts)] == [
         ("w3", "w4")
     ]
     right = replace(FIRST, shards=FIRST.shards + SECOND.shards, sums=FIRST.sums + SECOND.sums)
-    tally = create_tally([*[test_votes.change_result(right, "state_digest")] * 3, right, right], "aaabc")
+    tally = create_tally([*[unsharded_votes.change_result(right, "state_digest")] * 3, right, right], "aaabc")
     assert [item.quorum.voters for item in find_commit([tally])] == [("w3", "w4")]
 
 
 def test_shard_of_one_server_needs_that_server_among_the_voters():
-    damaged = test_votes.change_result(FIRST, "state_digest")
+    damaged = unsharded_votes.change_result(FIRST, "state_digest")
     hosts = {f"w{index}": server for index, server in enumerate("aabc")}
     for vote, is_committed in ((damaged, False), (FIRST, True)):
-        tally = StageTally(test_votes.name_votes(vote, vote, SECOND, SECOND), PARENT, PLAN, 1, hosts)
+        tally = StageTally(unsharded_votes.name_votes(vote, vote, SECOND, SECOND), PARENT, PLAN, 1, hosts)
         assert (find_commit([tally]) is not None) == is_committed
 
 

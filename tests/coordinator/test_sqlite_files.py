@@ -15,7 +15,7 @@ import pytest
 from livestage.coordinator.stores import sqlite
 from livestage.protocol.nodes import StoreConfig
 from tests.coordinator.etcd_faults import ANSWER_TIMEOUT_S
-from tests.coordinator.test_stores import BlockingStore
+from tests.support.stores import BlockingStore
 
 FROZEN_WRITER_SOURCE = """
 import asyncio, signal, sys

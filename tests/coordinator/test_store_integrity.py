@@ -22,11 +22,8 @@ from tests.coordinator.calls import call_method, get_followers, wait_until
 from tests.simulation.profiles import heal_and_require_progress, run_seed
 from tests.simulation.scenarios import resume_feed, stop_feed
 from tests.simulation.settings import Settings
-from tests.simulation.test_rollbacks import start_job
-
-
-def flip_bit(value: bytes, bit: int) -> bytes:
-    return (int.from_bytes(value) ^ (1 << bit)).to_bytes(len(value))
+from tests.support.bit_flips import flip_bit
+from tests.support.simulated_rollbacks import start_job
 
 
 def test_every_flipped_bit_and_every_lost_key_is_detected() -> None:

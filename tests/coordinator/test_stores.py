@@ -13,40 +13,14 @@ import pytest
 
 from livestage.coordinator.stores import etcd, open_store, sqlite
 from livestage.protocol.errors import InvalidInputError, InvariantError
-from livestage.protocol.metadata import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS, Transaction
+from livestage.protocol.metadata import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from livestage.protocol.nodes import StoreConfig
 from livestage.testbed.etcd import LocalEtcd, query_member, wait_until_ready
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.environment import run_event_loop
 from livestage.transport.identity import CertificateRole
 from tests.coordinator.etcd_faults import ANSWER_TIMEOUT_S
-
-
-class BlockingStore:
-    def __init__(self, runner, config, job_id):
-        self.runner = runner
-        self.store = runner.run(self._open(config, job_id))
-
-    async def _open(self, config, job_id):
-        return open_store(config, job_id)
-
-    async def attempt(self, **fields):
-        future = asyncio.get_running_loop().create_future()
-        self.store.execute(Transaction(**fields), future.set_result)
-        assert not future.done()
-        return await future
-
-    async def retry(self, **fields):
-        async with asyncio.timeout(ANSWER_TIMEOUT_S):
-            while (result := await self.attempt(**fields)) is None:
-                pass
-        return result
-
-    def execute(self, **fields):
-        return self.runner.run(self.retry(**fields))
-
-    def read_all(self):
-        return self.execute(reads=("",)).values
+from tests.support.stores import BlockingStore
 
 
 @pytest.fixture

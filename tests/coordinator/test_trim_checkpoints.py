@@ -6,9 +6,9 @@ import pytest
 
 from livestage.worker.checkpointer import WriteCheckpoint
 from tests.coordinator.calls import get_followers, wait_until
-from tests.coordinator.test_trim_requests import request_trim
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
+from tests.support.trimmed_logs import request_trim
 
 
 def fail_write(*_: object) -> None:

@@ -5,21 +5,13 @@ import pytest
 
 from livestage.protocol.api import ProducerResponse, RollbackRequest
 from livestage.protocol.records import Rollback
-from livestage.protocol.replication import TrimRequest, TrimResponse
 from livestage.protocol.status import StorageStatus
 from livestage.storage.files import write_file_atomically
 from livestage.storage.log import LogReader
 from tests.coordinator.calls import call_method, get_followers, wait_until
-from tests.simulation.node import Node
 from tests.simulation.scenarios import stop_feed
-from tests.simulation.simulation import Simulation, create_simulation
-
-
-def request_trim(simulation: Simulation, node: Node, step: int) -> TrimResponse:
-    request, poll_request = TrimRequest(1, step), node.process.machine.node.poll_trim_request
-    wait_until(simulation, lambda: poll_request(request))
-    response: TrimResponse = poll_request(request)
-    return response
+from tests.simulation.simulation import create_simulation
+from tests.support.trimmed_logs import request_trim
 
 
 def run_race(rollback_delay_s: float, is_follower: bool) -> tuple[bool, bool]:

@@ -16,9 +16,9 @@ from livestage.storage.files import write_file_atomically
 from tests.client.imports import use_fast_files
 from tests.client.job_model import JobModel
 from tests.coordinator.calls import call_method, wait_until
-from tests.coordinator.test_trim_requests import request_trim
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.simulation import create_simulation
+from tests.support.trimmed_logs import request_trim
 
 
 def test_repeat_of_a_trimmed_batch_is_passed_to_the_search_of_the_index():

@@ -11,21 +11,9 @@ from livestage.coordinator.votes import (
 )
 from livestage.protocol.messages import Vote
 from livestage.protocol.records import Reduction, StageResult
+from tests.support.votes import FIRST, PARENTS, TOTAL, change_result, name_votes
 
-PARENTS = [b"parent0", b"parent1"]
-TOTAL = Reduction(1.0, 2.0)
-FIRST = Vote(
-    1, 1, 1, 0, b"", PARENTS[0], StageResult(b"", b"activation", b"gradient", b"total", b"state0"), TOTAL
-)
 LAST = Vote(1, 1, 1, 0, b"", PARENTS[1], StageResult(b"activation", b"", b"", b"gradient", b"state1"), TOTAL)
-
-
-def change_result(vote: Vote, *fields: str) -> Vote:
-    return replace(vote, result=replace(vote.result, **dict.fromkeys(fields, b"wrong")))
-
-
-def name_votes(*votes: Vote) -> dict[str, Vote]:
-    return {f"w{index}": vote for index, vote in enumerate(votes)}
 
 
 def test_commit_names_the_equal_voters() -> None:

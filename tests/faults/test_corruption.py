@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import fcntl
-import json
 import os
 import signal
 import subprocess
@@ -23,37 +22,11 @@ from tests.faults.harness import (
     run_fault_test,
     wait_for_partial_copy,
 )
+from tests.support.weight_flips import flip_weight, flip_weight_in_each_stage
 
 pytestmark = pytest.mark.cluster
 
-_MANTISSA_OFFSET = 2
 """The byte of a little-endian float32 with its high mantissa bits."""
-
-
-def flip_weight(arrival):
-    """The executor maps its image read-only, so this writes to the image's memory file."""
-    fields = json.loads(arrival.read_text())
-    directory, address = Path(f"/proc/{fields['pid']}"), fields["address"] + _MANTISSA_OFFSET
-    for line in (directory / "maps").read_text().splitlines():
-        addresses, _, offset, _, inode, *_ = line.split()
-        start, stop = (int(value, 16) for value in addresses.split("-"))
-        if start <= address < stop:
-            break
-    (path,) = (path for path in (directory / "fd").iterdir() if path.stat().st_ino == int(inode))
-    flip_bit(path, int(offset, 16) + address - start)
-
-
-def flip_weight_in_each_stage(run):
-    for stage, phase in [(0, "forward"), (1, "backward")]:
-        run.wait_for_steady_state()
-        victim = run.get_holders(stage)[0]
-        with run.hold_at_gate(run.get_holders(stage), phase) as arrivals:
-            flip_weight(arrivals[0])
-        run.wait_for_commits()
-        run.wait_for_incident("corruption", victim)
-        run.wait_for_commits()
-        run.client.uncordon_workers([victim])
-    run.wait_for_steady_state()
 
 
 @pytest.mark.parametrize("holder_count", [2, 3])

@@ -11,8 +11,8 @@ from livestage.testbed.cluster import LocalCluster
 from tests.commands import run_command
 from tests.faults import model
 from tests.faults.harness import read_blocked_step, run_fault_test
-from tests.faults.test_corruption import flip_weight, flip_weight_in_each_stage
-from tests.faults.test_crash_phases import crash_holder_in_each_commit_phase
+from tests.support.commit_phases import crash_holder_in_each_commit_phase
+from tests.support.weight_flips import flip_weight, flip_weight_in_each_stage
 
 pytestmark = pytest.mark.cluster
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.simulation.test_planned_changes import assert_drain_within_three_long_steps
+from tests.support.simulated_drains import assert_drain_within_three_long_steps
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the successor still lags at the deadline")

@@ -16,10 +16,10 @@ from livestage.protocol.errors import LivestageError
 from livestage.storage.log import LOG_DIRECTORY
 from livestage.testbed.cluster import LocalCluster
 from tests.coordinator.calls import get_followers
-from tests.coordinator.test_base_snapshot import simulation as trimmed_simulation  # noqa: F401
 from tests.operations.helpers import commit_batches, create_job
 from tests.simulation.scenarios import resume_feed, wait_for_setup
 from tests.simulation.simulation import create_simulation
+from tests.support.trimmed_logs import simulation as trimmed_simulation  # noqa: F401
 
 
 def test_coordinators_restart_before_first_worker():

@@ -4,7 +4,7 @@ import pytest
 
 from livestage.protocol.timeouts import TIMEOUTS
 from tests.simulation.simulation import RESUME_LIMIT_S
-from tests.simulation.test_watchdog import HANG_S, measure_delayed_step
+from tests.support.delayed_steps import HANG_S, measure_delayed_step
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the third attempt has a timeout of 40 s")

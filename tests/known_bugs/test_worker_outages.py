@@ -6,7 +6,7 @@ import pytest
 
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.simulation import create_simulation
-from tests.simulation.test_worker_outages import LONG_COPIES
+from tests.support.simulation_settings import LONG_COPIES
 
 
 @pytest.mark.xfail(

@@ -2,38 +2,31 @@
 
 import asyncio
 import contextlib
-import functools
 import http.client
 import http.server
 import math
-import shutil
 import subprocess
-import threading
 from datetime import UTC, datetime
 from urllib.parse import urlsplit
 
 import msgspec
 import pytest
-from selenium import webdriver
 from selenium.webdriver.support.ui import WebDriverWait
 
 from livestage import __version__
 from livestage.client.dashboard_proxy import derive_token
-from livestage.coordinator import dashboard
 from livestage.coordinator.api.curve import Curve
 from livestage.protocol.validation import ValidationResult
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import COMMAND
-from tests.coordinator.test_curve import SyntheticLog
 from tests.operations.helpers import commit_batches, create_batch, create_job
 from tests.operations.model import POISON_MESSAGE
+from tests.support.browser import get_texts, needs_chromium, serve_static_files, start_browser, wait_for_text
+from tests.support.synthetic_log import SyntheticLog
 
 pytestmark = pytest.mark.cluster
 
 JOB_NAME = "<b id=injected>cells</b>"
-needs_chromium = pytest.mark.skipif(
-    not (shutil.which("chromium") and shutil.which("chromedriver")), reason="needs Chromium"
-)
 
 
 @contextlib.contextmanager
@@ -44,48 +37,6 @@ def start_proxy(cluster):
             yield process.stdout.readline().strip()
         finally:
             process.kill()
-
-
-@contextlib.contextmanager
-def serve_static_files():
-    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=dashboard.__path__[0])
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}/"
-        finally:
-            server.shutdown()
-
-
-def start_browser():
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for argument in (
-        "--headless",
-        "--no-sandbox",
-        "--disable-dev-shm-usage",
-        "--disable-background-networking",
-        "--no-proxy-server",
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-        "--window-size=1280,1000",
-    ):
-        options.add_argument(argument)
-    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    return webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver")))
-
-
-def get_texts(browser, selector):
-    script = """
-        const elements = [...document.querySelectorAll(arguments[0])];
-        return elements.filter((element) => element.checkVisibility()).map((element) => element.textContent);
-    """
-    return browser.execute_script(script, selector)
-
-
-def wait_for_text(browser, selector, text):
-    WebDriverWait(browser, 30, 0.1).until(
-        lambda _: any(text in actual for actual in get_texts(browser, selector)), f"{selector} lacks {text!r}"
-    )
 
 
 @needs_chromium

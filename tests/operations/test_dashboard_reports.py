@@ -13,20 +13,14 @@ from livestage.coordinator.api.event_recorder import EventRecorder
 from livestage.coordinator.health import assess_cluster
 from livestage.protocol.records import Reduction
 from livestage.protocol.status import JobState
-from tests.coordinator.test_curve import SyntheticLog
 from tests.operations.facts import UNIX_TIME, create_facts
-from tests.operations.test_dashboard import (
-    get_texts,
-    needs_chromium,
-    serve_static_files,
-    start_browser,
-    wait_for_text,
-)
-from tests.operations.test_events import list_events
 from tests.simulation.restores import RollbackCommand
 from tests.simulation.scenarios import hold_votes, wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
+from tests.support.browser import get_texts, needs_chromium, serve_static_files, start_browser, wait_for_text
+from tests.support.events import list_events
+from tests.support.synthetic_log import SyntheticLog
 
 STALL_S = 52
 

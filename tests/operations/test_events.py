@@ -17,6 +17,7 @@ from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
 from tests.operations.facts import LOST_STAGE, OFFLINE, UNIX_TIME, create_facts
 from tests.operations.helpers import Producer, create_job
+from tests.support.events import list_events
 
 
 def test_new_leader_repeats_no_event_although_it_presumes_every_worker_live():
@@ -40,14 +41,6 @@ def test_new_leader_repeats_no_event_although_it_presumes_every_worker_live():
         ("low_redundancy_ended", None, None),
     ]
     assert "after 5" in events[-1].message
-
-
-def list_events(facts_sequence):
-    observation, events = Observation(), []
-    for facts in facts_sequence:
-        observation, derived = derive_events(observation, assess_cluster(facts), True)
-        events += [event for event in derived if event.kind != "leader_elected"]
-    return events
 
 
 def test_each_further_lost_stage_is_recorded_and_a_loading_one_is_not_called_lost():

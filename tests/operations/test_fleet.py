@@ -25,45 +25,18 @@ from livestage.protocol.config_files import (
     save_manifest,
 )
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.job import JobManifest, StageManifest
 from livestage.protocol.nodes import CoordinatorConfig, WorkerConfig
 from livestage.protocol.status import HaltReason
 from livestage.provisioning.fleet import (
     FleetConfig,
     FleetCoordinator,
     FleetWorker,
-    WorkerSettings,
     create_fleet,
     update_fleet,
 )
 from livestage.transport.identity import create_server_context
 from tests.commands import ROOT
-from tests.operations.helpers import create_job
-
-MANIFEST = JobManifest(
-    job_id="first",
-    config=create_job(),
-    numerics_profile="",
-    fingerprint={},
-    batch_schema={},
-    stages=(StageManifest(bytes(16), 1, 0),),
-)
-FLEET = FleetConfig(
-    coordinators=(FleetCoordinator(name="core", host="127.0.0.1"),),
-    workers=(
-        FleetWorker(name="first", host="::1", core_count=4),
-        FleetWorker(name="second", host="localhost"),
-    ),
-    worker_defaults=WorkerSettings(core_count=2, zone="north"),
-)
-
-
-def read_files(directory, pattern="*"):
-    return {
-        str(path.relative_to(directory)): path.read_bytes()
-        for path in directory.rglob(pattern)
-        if path.is_file()
-    }
+from tests.support.fleets import FLEET, MANIFEST, read_files
 
 
 def read_service(name):

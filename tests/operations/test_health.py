@@ -4,17 +4,14 @@ import itertools
 import json
 import re
 import shutil
-import subprocess
 
 import pytest
 
 from livestage.cli.status import format_details
-from livestage.coordinator.api.metrics import format_metrics
 from livestage.coordinator.health import assess_cluster, find_feed_period, find_longest_recurring_interval
 from livestage.coordinator.stop_safety import assess_stop
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import ConditionKind, Severity
-from livestage.protocol.nodes import CoordinatorConfig, StoreConfig, TlsConfig
 from livestage.protocol.status import Bottleneck, SlowHolder
 from livestage.protocol.validation import ValidationResult
 from tests.commands import ROOT
@@ -29,7 +26,7 @@ from tests.operations.facts import (
     UNIX_TIME,
     create_facts,
 )
-from tests.operations.helpers import create_job
+from tests.support.alerts import create_alert_test, list_series, run_promtool
 
 
 @pytest.mark.parametrize(("facts", "kind", "severity", "text"), CASES, ids=[case[1] for case in CASES])
@@ -147,42 +144,6 @@ def test_unknown_node_is_an_error_and_not_safe(node):
         assess_stop(create_facts(), ["w0", node])
 
 
-def list_series(facts, validations=()):
-    """Return promtool's input for 25 scrapes of the metrics of `facts`."""
-    status = assess_cluster(facts)
-    config = CoordinatorConfig(
-        tls=TlsConfig(authority="", certificate="", key=""),
-        coordinators=(),
-        name="c0",
-        manifest="",
-        data_directory="",
-        store=StoreConfig(kind="etcd"),
-    )
-    series = []
-    for line in (
-        format_metrics(status, status.conditions, config, create_job(), validations).decode().splitlines()
-    ):
-        if not line.startswith("#"):
-            name, value = line.rsplit(" ", 1)
-            series.append({"series": name, "values": f"{value}+0x25"})
-    return series
-
-
-def create_alert_test(facts, expected_severity):
-    selector = f', severity="{expected_severity}"' if expected_severity else ""
-    query = {
-        "expr": f'max(ALERTS{{alertstate="firing"{selector}}})',
-        "eval_time": "25m",
-        "exp_samples": [{"labels": "{}", "value": 1}] if expected_severity else [],
-    }
-    return {
-        "name": repr(assess_cluster(facts).conditions),
-        "interval": "1m",
-        "input_series": list_series(facts),
-        "promql_expr_test": [query],
-    }
-
-
 @pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
 def test_each_lasting_condition_fires_an_alert_of_its_severity(tmp_path):
     tests = [create_alert_test(create_facts(), None)]
@@ -262,19 +223,6 @@ def test_alert_fires_while_recent_forecasts_are_worse_than_the_naive_ones(
         "exp_samples": [{"labels": "{}", "value": 1}] * is_firing,
     }
     run_promtool(tmp_path, [{"interval": "1m", "input_series": series, "promql_expr_test": [query]}])
-
-
-def run_promtool(directory, tests, evaluation_interval="1m"):
-    path, rule_files = directory / "tests.yml", [str(ROOT / "deploy" / "alerts.yml")]
-    path.write_text(
-        json.dumps({"rule_files": rule_files, "evaluation_interval": evaluation_interval, "tests": tests})
-    )
-    for arguments in (
-        ["test", "rules", path],
-        ["check", "config", "--syntax-only", ROOT / "deploy" / "prometheus.yml"],
-    ):
-        result = subprocess.run(["promtool", *arguments], capture_output=True, text=True)
-        assert result.returncode == 0, result.stdout + result.stderr
 
 
 @pytest.mark.parametrize("other_state", [{}, LAGGING])

@@ -17,16 +17,15 @@ from livestage.protocol.messages import Role, WorkerCounters
 from tests.coordinator.calls import call_method, get_followers
 from tests.known_bugs.stalls import measure_normal_step
 from tests.operations.facts import create_facts
-from tests.operations.test_health import create_alert_test, run_promtool
 from tests.simulation.disk import VirtualDisk
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
-from tests.simulation.test_worker_outages import cut_links
+from tests.support.alerts import create_alert_test, run_promtool
+from tests.support.simulated_faults import HUNG_DISK_SLOWDOWN, cut_links
 
-HUNG_DISK_SLOWDOWN = 1e6
 FIVE_SHARDED_SERVERS = Settings(server_count=5, holders_per_stage=3, data_parallel_size=2)
 
 

@@ -2,28 +2,14 @@
 
 import pytest
 
-from livestage.client.histories import collect_summaries
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.origins import Origin
-from livestage.storage.files import LocalFileSystem
-from livestage.storage.witness_file import read_witness
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json, run_command
 from tests.operations.helpers import commit_batches, create_batch, create_job
+from tests.support.witnesses import wait_for_problem, wait_for_witnesses
 
 pytestmark = pytest.mark.cluster
-
-
-def wait_for_witnesses(cluster, names, head):
-    disks = [LocalFileSystem(cluster.get_data_directory(name)) for name in names]
-    cluster.wait_until(lambda: all(read_witness(disk).head == head for disk in disks))
-
-
-def wait_for_problem(cluster, text, expected_count):
-    def count_reports():
-        return sum(text in (summary.problem or "") for summary in collect_summaries(cluster.client))
-
-    cluster.wait_until(lambda: count_reports() == expected_count, description=text)
 
 
 def test_operator_chooses_the_first_history_and_carries_over_the_batches_of_the_second(tmp_path):

@@ -1,29 +1,17 @@
 """`log verify` names each coordinator, which must then answer from its own log."""
 
 import asyncio
-from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
-from aiohttp.test_utils import make_mocked_request
 
-from livestage.client.connection import Attempt
-from livestage.client.session import ApiSession, compute_deadline
 from livestage.coordinator.api.log_routes import LogRoutes
 from livestage.coordinator.api.routes import ClusterRoutes
 from livestage.coordinator.errors import UnavailableError
-from tests.coordinator.test_peer_log_reads import refilling_leader  # noqa: F401
-
-
-def capture_request(target, coordinator):
-    """Return the request that a client sends to `coordinator`, or to the leader if that is `None`."""
-    pool = Mock(**{"urlopen.return_value.status": 200})
-    session = Mock(**{"_start_attempt.return_value": nullcontext(Attempt(pool))})
-    ApiSession.send_request(
-        session, "GET", target, Mock(), deadline=compute_deadline(30), coordinator=coordinator
-    )
-    method, path, _, headers = pool.urlopen.call_args.args
-    return make_mocked_request(method, path, headers)
+from tests.support.log_reads import (
+    capture_request,
+    refilling_leader,  # noqa: F401
+)
 
 
 @pytest.mark.parametrize("target", ["/v1/record?step=1", "/v1/log/entries?first_step=1&last_step=1"])

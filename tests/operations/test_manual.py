@@ -18,7 +18,7 @@ from livestage.protocol.config_files import load_config, save_config
 from livestage.provisioning.fleet import FleetConfig, create_fleet
 from tests.commands import ROOT
 from tests.operations.helpers import Producer, create_job, send_request
-from tests.operations.test_fleet import MANIFEST
+from tests.support.fleets import MANIFEST
 
 pytestmark = [
     pytest.mark.cluster,

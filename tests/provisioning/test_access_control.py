@@ -16,11 +16,11 @@ from livestage.testbed.cluster import LocalCluster
 from tests.commands import read_json
 from tests.coordinator.calls import call_method
 from tests.operations.helpers import commit_batches, create_job
-from tests.operations.test_histories import wait_for_problem, wait_for_witnesses
 from tests.provisioning.helpers import add_operator
-from tests.provisioning.test_client_access import check_follower_after_revocation, cut_off_node
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.simulation import create_simulation
+from tests.support.revoked_clients import check_follower_after_revocation, cut_off_node
+from tests.support.witnesses import wait_for_problem, wait_for_witnesses
 
 
 @pytest.mark.cluster

@@ -14,8 +14,6 @@ from msgspec.structs import replace
 
 from livestage.client import Client
 from livestage.client.errors import AccessDeniedError
-from livestage.coordinator.api.server import _RequestGuard
-from livestage.coordinator.errors import UnavailableError
 from livestage.protocol.config_files import load_config, save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import split_address
@@ -39,19 +37,10 @@ from livestage.provisioning.fleet import (
 from livestage.testbed.cluster import LocalCluster
 from livestage.transport.network import HANDSHAKE_TIMEOUT_S
 from tests.commands import ROOT, build_command, run_command
-from tests.coordinator.calls import call_method, get_followers
 from tests.operations.helpers import commit_batches, create_batch, create_job, open_connection, send_request
-from tests.operations.test_fleet import MANIFEST
 from tests.provisioning.helpers import add_operator
-from tests.simulation.network import LinkFault
-from tests.simulation.simulation import create_simulation
-
-
-def cut_off_node(simulation, node, peers):
-    groups = frozenset([node.name]), frozenset(peer.name for peer in peers)
-    for senders, receivers in (groups, groups[::-1]):
-        simulation.cluster.network.add_fault(LinkFault(senders, receivers, loss_probability=1.0))
-    simulation.cluster.store.unreachable_from.append(node.name)
+from tests.support.fleets import MANIFEST
+from tests.support.revoked_clients import check_follower_after_revocation
 
 
 @pytest.mark.cluster
@@ -92,31 +81,6 @@ def test_revocation_ends_open_request(tmp_path):
                 connection.send(body)
                 connection.getresponse()
         assert cluster.client.get_last_sequence("feed") == 0
-
-
-def check_follower_after_revocation(holder_count, delay_s):
-    """Cut off a follower with `holder_count` holders per stage. Query it `delay_s` after a revocation."""
-    with create_simulation() as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        follower = get_followers(simulation)[0]
-        guard = _RequestGuard(follower.process.machine, None, None)
-        guard._check_revocations_known()
-        stages = range(follower.process.machine.manifest.config.stage_count)
-        isolated = [
-            follower,
-            *(node for stage in stages for node in cluster.get_holders(stage)[:holder_count]),
-        ]
-        peers = [node for node in cluster.coordinators + cluster.workers if node not in isolated]
-        for node in isolated:
-            cut_off_node(simulation, node, peers)
-        simulation.scheduler.run_for(8)
-        if error := call_method(simulation, "revoke_names", ["feed"]):
-            raise error
-        simulation.scheduler.run_for(delay_s)
-        with contextlib.suppress(UnavailableError):
-            guard._check_revocations_known()
-            assert "feed" in follower.process.revoked
 
 
 def test_cut_off_follower_serves_no_revoked_operator():

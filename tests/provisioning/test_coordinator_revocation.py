@@ -20,39 +20,20 @@ from livestage.provisioning.fleet import (
     FleetCoordinator,
     FleetWorker,
     create_fleet,
-    load_applied_fleet,
     update_fleet,
 )
-from livestage.provisioning.probe import probe_server
 from livestage.provisioning.renewal import Renewal
 from livestage.testbed.cluster import LocalCluster
 from livestage.transport.certificates import get_tls_paths, read_certificates
-from livestage.transport.identity import CertificateRole, create_client_context
 from tests.commands import run_command
 from tests.coordinator.calls import call_method, get_followers
 from tests.operations.helpers import commit_batches, create_job
-from tests.operations.test_fleet import MANIFEST
 from tests.simulation.simulation import create_simulation
+from tests.support.etcd_members import list_accepted_keys
+from tests.support.fleets import MANIFEST
 
 HOSTS = tuple(FleetCoordinator(name=f"c{index}", host=f"127.0.0.{index}") for index in (1, 2, 3, 4))
 FLEET = FleetConfig(coordinators=HOSTS[:3], workers=(FleetWorker(name="w1", host="127.0.1.1"),))
-
-
-def list_accepted_keys(fleet_directory: Path, member_name: str, key_directory: Path) -> list[tuple[str, int]]:
-    """Return the file prefix and the port of each connection that the etcd member accepts."""
-    host = next(item for item in load_applied_fleet(fleet_directory).coordinators if item.name == member_name)
-
-    def is_accepted(prefix: str, port: int) -> bool:
-        context = create_client_context(get_tls_paths(key_directory, prefix))
-        context.check_hostname = False
-        return probe_server((host.host, port), CertificateRole.STORE_SERVER, context) is not None
-
-    connections = [
-        (ETCD_CLIENT_PREFIX, host.etcd_client_port),
-        (ETCD_MEMBER_PREFIX, host.etcd_client_port),
-        (ETCD_MEMBER_PREFIX, host.etcd_peer_port),
-    ]
-    return [item for item in connections if is_accepted(*item)]
 
 
 def read_serial_numbers(directory: Path) -> set[int]:

@@ -2,38 +2,17 @@
 
 import asyncio
 import contextlib
-import json
 import shutil
 
 import pytest
 
-from livestage.coordinator.stores.base import StoreUnavailableError
 from livestage.protocol.errors import LivestageError
-from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_JOIN_CONFIG_NAME
+from livestage.provisioning.etcd_config import ETCD_JOIN_CONFIG_NAME
 from livestage.provisioning.etcd_membership import EtcdMembership
-from livestage.provisioning.fleet_config import FleetCoordinator
 from livestage.testbed.etcd import LocalEtcd, query_member, wait_until_ready
+from tests.support.etcd_members import read_host, repeat_until
 
 pytestmark = [pytest.mark.cluster, pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")]
-
-
-def read_host(member):
-    settings = json.loads((member.directory / ETCD_CONFIG_NAME).read_text())
-    client_port, peer_port = (
-        int(settings[f"listen-{kind}-urls"].split(":")[-1]) for kind in ("client", "peer")
-    )
-    return FleetCoordinator(
-        name=settings["name"], host="127.0.0.1", etcd_client_port=client_port, etcd_peer_port=peer_port
-    )
-
-
-async def repeat_until(call, predicate=lambda result: True):
-    async with asyncio.timeout(90):
-        while True:
-            with contextlib.suppress(StoreUnavailableError, OSError):
-                if predicate(result := await call()):
-                    return result
-            await asyncio.sleep(0.1)
 
 
 def test_member_with_a_corrupt_alarm_is_replaced_and_an_unsafe_removal_is_refused(tmp_path):

@@ -17,7 +17,7 @@ from livestage.provisioning.fleet import FLEET_NAME, FleetConfig, FleetWorker, c
 from livestage.testbed.cluster import LocalCluster
 from livestage.transport.rate_limiter import RateLimiter
 from tests.operations.helpers import commit_batches, create_job
-from tests.operations.test_fleet import FLEET, MANIFEST
+from tests.support.fleets import FLEET, MANIFEST
 
 
 def provision_worker(directory, is_refusal_allowed, **settings):

@@ -23,8 +23,8 @@ from livestage.testbed.namespaces import run_isolated
 from livestage.testbed.network import find_network_problem
 from tests.commands import read_json
 from tests.operations.helpers import commit_batches, create_job
-from tests.provisioning.test_coordinator_change import change_coordinators, edit_fleet, wait_for_coordinators
-from tests.provisioning.test_etcd_membership import read_host, repeat_until
+from tests.support.coordinator_changes import change_coordinators, edit_fleet, wait_for_coordinators
+from tests.support.etcd_members import read_host, repeat_until
 
 needs_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
 

@@ -17,8 +17,8 @@ from livestage.provisioning.renewal import Renewal
 from livestage.transport import certificates
 from livestage.transport.certificates import AUTHORITY_CERTIFICATE_NAME, CertificateAuthority, get_tls_paths
 from livestage.transport.identity import CertificateRole, create_server_context
-from tests.operations.test_fleet import MANIFEST
-from tests.provisioning.test_etcd_membership import repeat_until
+from tests.support.etcd_members import repeat_until
+from tests.support.fleets import MANIFEST
 
 needs_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
 

@@ -29,8 +29,8 @@ from livestage.provisioning.renewal import Renewal, Step
 from livestage.transport import certificates, network
 from livestage.transport.certificates import CertificateAuthority, get_tls_paths, read_expiry_time
 from livestage.transport.environment import run_event_loop
-from tests.operations.test_fleet import MANIFEST, read_files
 from tests.provisioning.helpers import copy_credentials
+from tests.support.fleets import MANIFEST, read_files
 from tests.transport.nodes import Node, deliver_message, wait_until
 
 

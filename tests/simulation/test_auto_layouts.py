@@ -14,7 +14,7 @@ from tests.simulation.mutation import Substitution, mutate
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
-from tests.simulation.test_update_overlaps import update_job
+from tests.support.simulated_commands import update_job
 
 BACKLOG = Settings(
     shape=ModelShape(2, 2, False, 32, 2.0, 0),

@@ -3,14 +3,10 @@
 import pytest
 
 from livestage.coordinator.consensus import election
-from livestage.protocol.messages import Message, ObjectKind, ReadRequest
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.simulation import Simulation, create_simulation
-
-
-def is_log_read(message: Message) -> bool:
-    return isinstance(message, ReadRequest) and message.kind is ObjectKind.LOG_ENTRIES
+from tests.support.log_reads import is_log_read
 
 
 def restart_fleet_with_an_empty_leader(simulation: Simulation) -> Node:

@@ -5,7 +5,7 @@ import pytest
 from tests.coordinator.calls import get_followers
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.simulation import create_simulation
-from tests.simulation.test_worker_outages import cut_links
+from tests.support.simulated_faults import cut_links
 
 
 @pytest.mark.parametrize("follower_index", [0, 1])

@@ -2,20 +2,17 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import replace
-from typing import Any
 
 import pytest
 
 from livestage.coordinator.errors import ConflictError, UnavailableError
 from livestage.coordinator.leader import commands
 from livestage.coordinator.leader.controls import Controls
-from livestage.coordinator.machine import Coordinator
 from livestage.protocol.commands import (
     MAX_HISTORY_SIZE,
     Command,
     CommandHistory,
     CommandKind,
-    CommandOrder,
     Receipt,
 )
 from livestage.protocol.errors import InvalidInputError
@@ -32,25 +29,8 @@ from tests.simulation.scenarios import hold_votes, resume_feed, stop_feed, wait_
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
+from tests.support.simulated_commands import send_request
 
-Request = Callable[[Coordinator, Callable[[Any], None], CommandOrder], None]
-
-REQUESTS: dict[str, Request] = {
-    "pause": lambda machine, done, order: machine.apply_control(ControlKind.PAUSE, None, done, None, order),
-    "resume": lambda machine, done, order: machine.apply_control(ControlKind.RESUME, None, done, None, order),
-    "scale_10": lambda m, done, order: m.apply_control(
-        ControlKind.SCALE_LEARNING_RATE, 10, done, None, order
-    ),
-    "scale_2": lambda m, done, order: m.apply_control(ControlKind.SCALE_LEARNING_RATE, 2, done, None, order),
-    "skip": lambda machine, done, order: machine.apply_control(
-        ControlKind.SKIP_STEP, None, done, None, order
-    ),
-    "drain": lambda machine, done, order: machine.drain_workers(["w0"], 60.0, False, done, order),
-    "drain_other": lambda machine, done, order: machine.drain_workers(["w1"], 60.0, False, done, order),
-    "uncordon": lambda machine, done, order: machine.uncordon_workers(["w2", "w0"], done, order),
-    "recover": lambda machine, done, order: machine.recover_stages([0], done, order),
-    "ticket": lambda machine, done, order: machine.issue_ticket(done),
-}
 OPPOSITE_REQUESTS = [
     ("pause", "resume"),
     ("resume", "pause"),
@@ -66,13 +46,6 @@ def simulation() -> Iterator[Simulation]:
     with create_simulation() as simulation:
         simulation.warm_up()
         yield simulation
-
-
-def send_request(simulation: Simulation, name: str, **order: int) -> Any:
-    results: list[Any] = []
-    REQUESTS[name](simulation.cluster.get_leader().process.machine, results.append, CommandOrder(**order))
-    wait_for_setup(simulation, lambda: results, "a reply")
-    return results[0]
 
 
 def get_commanded_state(simulation: Simulation) -> tuple[object, ...]:

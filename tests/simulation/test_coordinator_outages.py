@@ -24,38 +24,19 @@ from tests.coordinator.calls import get_followers
 from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation import clients
 from tests.simulation.disk import VirtualDisk
-from tests.simulation.executor import NORMAL_BATCH, ModelShape
+from tests.simulation.executor import NORMAL_BATCH
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
-from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
-from tests.simulation.test_backfilling_leader import is_log_read
-from tests.simulation.test_last_copies import get_halt_reason
-from tests.simulation.test_worker_outages import cut_links
-
-FAST_STEPS = Settings(
-    shape=ModelShape(1, 2, False, 32, 0.001, 0),
-    server_count=2,
-    holders_per_stage=2,
-    step_period_s=0.03,
-    link_bytes_per_s=(1e8,),
-    checkpoint_interval_steps=1000,
-    steps_per_segment=256,
-)
+from tests.support.log_reads import is_log_read
+from tests.support.simulated_faults import cut_links
+from tests.support.simulation_settings import FAST_STEPS
+from tests.support.simulation_state import commit_steps, get_halt_reason, list_followers
 
 
 class RequestBody(bytearray):
     """Unlike its base class, it supports weak references."""
-
-
-def list_followers(simulation: Simulation) -> list[Node]:
-    return [node for node in simulation.cluster.coordinators if node is not simulation.cluster.get_leader()]
-
-
-def commit_steps(simulation: Simulation, step_count: int) -> None:
-    last_step = simulation.history.head + step_count
-    wait_for_setup(simulation, lambda: simulation.history.head >= last_step, f"step {last_step}")
 
 
 def submit_once(simulation: Simulation, node: Node, producer: str, payload: bytes | bytearray) -> None:

@@ -14,8 +14,8 @@ from tests.simulation.node import Node
 from tests.simulation.scenarios import stop_feed, wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
-from tests.simulation.test_stalled_learners import list_spares
-from tests.simulation.test_worker_outages import LONG_COPIES
+from tests.support.simulation_settings import LONG_COPIES
+from tests.support.simulation_state import list_spares
 
 
 def get_problem(simulation: Simulation, node: Node) -> str:

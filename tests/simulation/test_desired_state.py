@@ -15,8 +15,8 @@ from tests.simulation.node import Node
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
-from tests.simulation.test_overlapping_faults import start_fault
-from tests.simulation.test_update_overlaps import update_job
+from tests.support.simulated_commands import update_job
+from tests.support.simulated_faults import start_fault
 
 
 def list_warnings(simulation: Simulation, kind: ConditionKind) -> list[str]:

@@ -9,8 +9,9 @@ from tests.known_bugs.stalls import assert_commits_resume
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
-from tests.simulation.test_planned_changes import are_released, assert_drain_ends
-from tests.simulation.test_worker_outages import TWO_SPARES, convert_to_spares, cut_links
+from tests.support.simulated_drains import are_released, assert_drain_ends, convert_to_spares
+from tests.support.simulated_faults import cut_links
+from tests.support.simulation_settings import TWO_SPARES
 
 
 @pytest.mark.parametrize(

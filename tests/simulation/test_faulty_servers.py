@@ -12,8 +12,7 @@ from tests.simulation.operations import Operations
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
-
-TWO_HOLDERS = Settings(ModelShape(3, 3, False, 2048, 0.02, 0), server_count=8, holders_per_stage=2)
+from tests.support.simulation_settings import TWO_HOLDERS
 
 
 @pytest.mark.parametrize("stage", range(3))

@@ -5,7 +5,7 @@ import pytest
 from tests.coordinator.calls import call_method, wait_until
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
-from tests.simulation.test_histories import StoppedFleet
+from tests.support.stopped_fleet import StoppedFleet
 
 
 @pytest.mark.parametrize("seed", range(2))

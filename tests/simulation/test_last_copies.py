@@ -18,12 +18,8 @@ from tests.simulation.profiles import heal_and_require_progress
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
-from tests.simulation.test_worker_outages import convert_to_spares
-
-
-def get_halt_reason(simulation: Simulation) -> HaltReason | None:
-    status = simulation.cluster.get_status()
-    return status.halt.reason if status and status.halt else None
+from tests.support.simulated_drains import convert_to_spares
+from tests.support.simulation_state import get_halt_reason
 
 
 def make_unreadable(node: Node, is_unreadable: Callable[[str], bool], error_number: int = errno.EIO) -> None:

@@ -5,29 +5,15 @@ from dataclasses import replace
 import pytest
 
 from tests.simulation.executor import ModelShape
-from tests.simulation.network import LinkFault
-from tests.simulation.node import Node
 from tests.simulation.profiles import run_seed
 from tests.simulation.settings import SLOW_COPIES
-from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
-from tests.simulation.test_update_overlaps import update_job
+from tests.simulation.simulation import RESUME_LIMIT_S, create_simulation
+from tests.support.simulated_commands import update_job
+from tests.support.simulated_faults import start_fault
 
 TWO_SPARES = replace(
     SLOW_COPIES, shape=ModelShape(4, 73, False, 6400, 0.25, 0), holders_per_stage=2, max_pending_batches=4
 )
-
-
-def start_fault(simulation: Simulation, node: Node, fault: str) -> None:
-    cluster = simulation.cluster
-    if fault == "crash":
-        cluster.kill_node(node)
-    elif fault in ("no_input_from_workers", "no_input"):
-        senders = None if fault == "no_input" else frozenset(worker.name for worker in cluster.workers)
-        cluster.network.add_fault(LinkFault(senders, frozenset([node.name]), loss_probability=1.0))
-    elif fault == "faulty_processor":
-        node.has_faulty_processor = True
-    else:
-        setattr(node, fault, 20_000)
 
 
 @pytest.mark.parametrize(

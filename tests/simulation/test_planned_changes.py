@@ -1,23 +1,27 @@
 """P4: a planned change stalls training for at most 5 s, and its copy ends."""
 
 import contextlib
-import statistics
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
 
 import pytest
 
-from livestage.protocol.messages import PinRelease, PinRequest, Role
+from livestage.protocol.messages import PinRelease, PinRequest
 from livestage.protocol.nodes import WorkerConfig
 from livestage.worker import pin_source
 from tests.known_bugs.stalls import assert_no_stall, measure_normal_step
 from tests.simulation import cluster as cluster_module
 from tests.simulation import node as node_module
 from tests.simulation.executor import ModelShape
-from tests.simulation.node import Node
 from tests.simulation.settings import ONE_STAGE, SLOW_COPIES, Settings
-from tests.simulation.simulation import STALL_LIMIT_S, Simulation, create_simulation
+from tests.simulation.simulation import Simulation, create_simulation
+from tests.support.simulated_drains import (
+    are_released,
+    assert_drain_ends,
+    assert_drain_within_three_long_steps,
+    create_job_with_long_steps,
+)
 
 STATE_BYTES = SLOW_COPIES.shape.state_bytes
 
@@ -25,18 +29,6 @@ STATE_BYTES = SLOW_COPIES.shape.state_bytes
 def limit_worker_disks(monkeypatch: pytest.MonkeyPatch, state_count: float) -> None:
     max_disk_mb = state_count * STATE_BYTES / 1e6
     monkeypatch.setattr(cluster_module, "WorkerConfig", partial(WorkerConfig, max_disk_mb=max_disk_mb))
-
-
-def are_released(simulation: Simulation, nodes: list[Node]) -> bool:
-    return all(simulation.history.members[node.name].role is Role.RELEASED for node in nodes)
-
-
-def assert_drain_ends(simulation: Simulation, deadline_s: float, timeout_s: float) -> None:
-    leaver = simulation.cluster.get_holders(0)[0]
-    simulation.operator.drain_workers([leaver.name], deadline_s)
-    is_released = simulation.scheduler.run_until(lambda: are_released(simulation, [leaver]), timeout_s)
-    copy_events = {name: count for name, count in simulation.scheduler.coverage.items() if "copy_" in name}
-    assert is_released, f"no release within {timeout_s} s: {copy_events}"
 
 
 def test_staggered_drains_with_slow_disks(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -55,18 +47,6 @@ def test_staggered_drains_with_slow_disks(monkeypatch: pytest.MonkeyPatch) -> No
             simulation.scheduler.run_for(2.2)
         simulation.wait_until(lambda: are_released(simulation, leavers), 120, "scenario", "the releases")
         assert_no_stall(simulation, normal_step_s)
-
-
-@contextlib.contextmanager
-def create_job_with_long_steps(step_time_s: float) -> Iterator[Simulation]:
-    settings = Settings(server_count=5, holders_per_stage=2, max_pending_batches=4)
-    with create_simulation(settings=settings) as simulation:
-        cluster = simulation.cluster
-        simulation.warm_up()
-        for node in cluster.workers:
-            if node not in cluster.get_holders(1):
-                node.compute_slowdown = step_time_s / settings.shape.step_compute_s
-        yield simulation
 
 
 def test_drain_during_a_long_step() -> None:
@@ -195,27 +175,6 @@ def test_checkpoint_ends_although_pins_keep_arriving(is_member: bool) -> None:
             holder.receive(peer, PinRelease())
             simulation.scheduler.run_for(3)
         assert checkpointer.versions[-1] > first_head
-
-
-def assert_drain_within_three_long_steps(copy_s: float) -> None:
-    """A step takes 25 s. The notice of 60 s arrives 2 s before a commit."""
-    with create_job_with_long_steps(step_time_s=25) as simulation:
-        cluster = simulation.cluster
-        for _ in range(2):  # The leader needs some samples of the new step time.
-            simulation.service_times_s.clear()
-            simulation.wait_until(lambda: len(simulation.service_times_s) >= 5, 200, "scenario", "5 steps")
-        normal_step_s = statistics.median(simulation.service_times_s)
-        simulation.service_times_s.clear()
-        for node in cluster.workers if copy_s else ():
-            if simulation.history.members[node.name].stage is None:
-                node.ingress.bytes_per_s = simulation.settings.shape.state_bytes / copy_s
-        simulation.scheduler.run_for(23)
-        leavers = cluster.get_holders(0)[:1]
-        simulation.operator.drain_workers([leavers[0].name], 60)
-        assert simulation.scheduler.run_until(lambda: are_released(simulation, leavers), 80)
-        simulation.scheduler.run_for(4 * normal_step_s)
-        stall_s = max(simulation.service_times_s) - normal_step_s
-        assert stall_s <= STALL_LIMIT_S, f"a step took {stall_s:.1f} s more than {normal_step_s:.1f} s"
 
 
 def test_drain_with_a_notice_of_under_three_steps() -> None:

@@ -11,7 +11,7 @@ from tests.simulation import profiles
 from tests.simulation.executor import NORMAL_BATCH
 from tests.simulation.scheduler import Violation
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation
-from tests.simulation.test_histories import StoppedFleet
+from tests.support.stopped_fleet import StoppedFleet
 
 ELECTION_COUNTS = (0, 2, MAX_ENDED_TERMS + 4)
 

@@ -1,7 +1,6 @@
 """No empty disk, old image or old backup makes the job forget, and each rule against that is necessary."""
 
-import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
 
 import pytest
@@ -13,7 +12,6 @@ from livestage.coordinator.consensus.replicated_store import ReplicatedStore
 from livestage.coordinator.consensus.start_gate import StartGate
 from livestage.coordinator.consensus.store_copy import StoreCopy
 from livestage.coordinator.consensus.witnesses import Witnesses
-from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.log.local_log import LocalLog
 from livestage.protocol.messages import ObjectKind, ReadRequest
 from livestage.protocol.records import ControlKind
@@ -29,29 +27,11 @@ from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
+from tests.support.simulated_faults import drop_messages
+from tests.support.simulated_rollbacks import assert_refusal, start_job
 
 SEED_COUNT = 60
 SEEDS_PER_TEST = 10
-
-
-@contextlib.contextmanager
-def start_job(settings: Settings | None = None) -> Iterator[tuple[Simulation, ForgetfulStore]]:
-    with create_simulation(0, settings) as simulation, rollbacks.create_forgetful_store(simulation) as store:
-        simulation.warm_up()
-        yield simulation, store
-
-
-def drop_messages(simulation: Simulation, message_type: type) -> LinkFault:
-    fault = LinkFault(matches=lambda message: isinstance(message, message_type), loss_probability=1.0)
-    return simulation.cluster.network.add_fault(fault)
-
-
-def assert_refusal(simulation: Simulation, pattern: str) -> None:
-    machines = [node.process.machine for node in simulation.cluster.coordinators if node.process]
-    assert machines
-    for machine in machines:
-        with pytest.raises(UnavailableError, match=pattern):
-            machine.get_status()
 
 
 @pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))

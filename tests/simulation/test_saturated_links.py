@@ -10,7 +10,7 @@ from tests.simulation.executor import ModelShape
 from tests.simulation.profiles import run_seed
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import create_simulation
-from tests.simulation.test_shard_faults import SHARDED
+from tests.support.simulation_settings import SHARDED
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,6 @@ from livestage.protocol.messages import SUM_SHARD, Direction, GradientPayload, M
 from livestage.worker.session import StageSession
 from livestage.worker.stepper import Stepper
 from tests.known_bugs.stalls import assert_commits_resume
-from tests.simulation.executor import ModelShape
 from tests.simulation.faults import flip_payload_bit
 from tests.simulation.mutation import Substitution, mutate
 from tests.simulation.network import LinkFault
@@ -21,17 +20,9 @@ from tests.simulation.node import Node
 from tests.simulation.profiles import destroy_all_but, heal_and_require_progress
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.scheduler import Violation
-from tests.simulation.settings import Settings
 from tests.simulation.simulation import STALL_LIMIT_S, Simulation, create_simulation
+from tests.support.simulation_settings import SHARDED
 
-SHARDED = Settings(
-    shape=ModelShape(3, 3, False, 64, 0.05, 0),
-    server_count=12,
-    holders_per_stage=4,
-    data_parallel_size=2,
-    microbatch_count=4,
-    row_counts=(8,),
-)
 SINGLE_COMPUTATION = replace(
     SHARDED, data_parallel_size=3, computations_per_shard=1, holders_per_stage=3, server_count=9
 )

@@ -19,7 +19,7 @@ from tests.simulation.profiles import run_seed
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import ONE_STAGE, Settings
 from tests.simulation.simulation import Simulation, create_simulation
-from tests.simulation.test_worker_outages import LONG_COPIES
+from tests.support.simulation_settings import LONG_COPIES
 
 
 def get_host(simulation: Simulation, node: Node) -> str:

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.simulation.simulation import create_simulation
-from tests.simulation.test_update_overlaps import update_job
+from tests.support.simulated_commands import update_job
 
 
 @pytest.mark.parametrize(

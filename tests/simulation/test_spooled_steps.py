@@ -11,8 +11,9 @@ from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
-from tests.simulation.test_backfilling_leader import is_log_read
-from tests.simulation.test_coordinator_outages import FAST_STEPS, commit_steps, list_followers
+from tests.support.log_reads import is_log_read
+from tests.support.simulation_settings import FAST_STEPS
+from tests.support.simulation_state import commit_steps, list_followers
 
 SETTINGS = replace(FAST_STEPS, max_pending_batches=4)
 

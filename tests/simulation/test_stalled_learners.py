@@ -5,18 +5,14 @@ from dataclasses import replace
 import pytest
 
 from tests.known_bugs.stalls import assert_commits_resume
-from tests.simulation.node import Node
 from tests.simulation.profiles import run_seed
 from tests.simulation.scenarios import wait_for_setup
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import RESUME_LIMIT_S, Simulation, create_simulation
-from tests.simulation.test_planned_changes import are_released
-from tests.simulation.test_worker_outages import LONG_COPIES, TWO_SPARES, crash_holder, cut_links
-
-
-def list_spares(simulation: Simulation) -> list[Node]:
-    members = simulation.history.members
-    return [node for node in simulation.cluster.workers if members[node.name].stage is None]
+from tests.support.simulated_drains import are_released
+from tests.support.simulated_faults import crash_holder, cut_links
+from tests.support.simulation_settings import LONG_COPIES, TWO_SPARES
+from tests.support.simulation_state import list_spares
 
 
 def assert_drain_makes_two_copies(simulation: Simulation, stage: int, deadline_s: float) -> None:

@@ -1,12 +1,9 @@
 """An update that overlaps a drain, a copy or a restart loses no stage."""
 
 import dataclasses
-from typing import Any
 
 import pytest
-from msgspec.structs import replace
 
-from livestage.protocol.api import RevisionProgress, RevisionRequest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.messages import Role, Vote
 from livestage.protocol.records import StepSpec
@@ -18,18 +15,7 @@ from tests.simulation.scheduler import Violation
 from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import Simulation, create_simulation
 from tests.simulation.supervision import SimulatedExecutor, SimulatedInstallations
-
-
-def update_job(simulation: Simulation, **changes: Any) -> None:
-    manifest, results = simulation.cluster.manifest, []
-    revised = replace(manifest, config=replace(manifest.config, **changes), revision=1)
-    request = RevisionRequest(revised, 1, should_apply=True)
-
-    def is_applied() -> bool:
-        simulation.api.call(lambda machine, done: machine.propose_revision(request, done), results.append)
-        return any(isinstance(result, RevisionProgress) and result.step for result in results)
-
-    simulation.wait_until(is_applied, 5, "scenario", "the update")
+from tests.support.simulated_commands import update_job
 
 
 def start_without_batches(simulation: Simulation) -> None:

@@ -9,7 +9,7 @@ import pytest
 
 from livestage.executor import installations as installations_module
 from livestage.protocol.digests import Buffer
-from livestage.protocol.messages import Role, View
+from livestage.protocol.messages import View
 from livestage.protocol.records import Reduction, StepSpec
 from tests.known_bugs.stalls import assert_commits_resume, assert_no_stall, measure_normal_step
 from tests.simulation import cluster as cluster_module
@@ -18,46 +18,15 @@ from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.profiles import run_seed
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
-from tests.simulation.settings import SLOW_COPIES, Settings
-from tests.simulation.simulation import Simulation, create_simulation
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import create_simulation
 from tests.simulation.supervision import SimulatedExecutor
-from tests.simulation.test_update_overlaps import update_job
+from tests.support.simulated_commands import update_job
+from tests.support.simulated_drains import convert_to_spares
+from tests.support.simulated_faults import crash_holder, cut_links
+from tests.support.simulation_settings import LONG_COPIES, TWO_SPARES
 
-TWO_SPARES = replace(SLOW_COPIES, server_count=6, holders_per_stage=2)
-LONG_COPIES = replace(TWO_SPARES, link_bytes_per_s=(7e4,))
 """One copy takes 17 s."""
-
-
-def cut_links(simulation: Simulation, first_nodes: list[Node], second_nodes: list[Node]) -> None:
-    first, second = (frozenset(node.name for node in nodes) for nodes in (first_nodes, second_nodes))
-    for senders, receivers in ((first, second), (second, first)):
-        simulation.cluster.network.add_fault(LinkFault(senders, receivers, loss_probability=1.0))
-
-
-def convert_to_spares(simulation: Simulation, holders: list[Node]) -> None:
-    """Drain and uncordon `holders`. They keep their checkpoints."""
-    names = [node.name for node in holders]
-
-    def have_role(role: Role) -> bool:
-        return all(simulation.history.members[name].role is role for name in names)
-
-    simulation.operator.drain_workers(names, 600)
-    simulation.wait_until(lambda: have_role(Role.RELEASED), 120, "scenario", "the release")
-    simulation.operator.uncordon_workers(names)
-    wait_for_setup(simulation, lambda: have_role(Role.SPARE), "spares")
-
-
-def crash_holder(simulation: Simulation) -> Node:
-    """Kill a holder of stage 0, and return the learner that replaces it."""
-    cluster, history = simulation.cluster, simulation.history
-    holders = cluster.get_holders(0)
-    cluster.kill_node(holders[0])
-
-    def list_learners() -> list[Node]:
-        return [node for node in map(cluster.get_node, history.get_learners()) if node not in holders]
-
-    wait_for_setup(simulation, list_learners, "a learner")
-    return list_learners()[0]
 
 
 def limit_disk_size(node: Node, byte_limit: float) -> None:

@@ -12,7 +12,7 @@ from livestage.storage.log import LogDamageError, LogWriter
 from livestage.storage.log_format import decode_intact_entries, get_segment_path
 from livestage.storage.log_mirror import MIRROR_DIRECTORY, LogMirror
 from tests.storage.bad_block import BadBlock
-from tests.storage.test_log import MANIFEST, create_entries
+from tests.support.log_files import MANIFEST, create_entries
 
 ENTRIES = create_entries(50)
 SEGMENT = get_segment_path("log", 1)

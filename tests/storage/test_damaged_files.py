@@ -23,8 +23,9 @@ from livestage.storage import log_format
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.log import LogDamageError, LogReader, LogWriter
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
-from tests.operations.test_fleet import FLEET
-from tests.storage.test_log import MANIFEST, create_entries, flip_byte, open_writer, read_entries
+from tests.support.bit_flips import flip_byte
+from tests.support.fleets import FLEET
+from tests.support.log_files import MANIFEST, create_entries, open_writer, read_entries
 
 
 def test_damaged_job_id_of_a_trimmed_log_is_rewritten(tmp_path):

@@ -4,65 +4,19 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from livestage.protocol.digests import compute_digest, compute_secure_digest
+from livestage.protocol.digests import compute_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.protocol.job import JobConfig, JobManifest, StageManifest
-from livestage.protocol.records import BatchRecord, CommitRecord, Reduction, StageResult, StepSpec
 from livestage.storage import log_format
-from livestage.storage.files import LocalFileSystem
-from livestage.storage.log import LogDamageError, LogEntry, LogReader, LogWriter, compute_genesis_hash
+from livestage.storage.log import LogDamageError, LogEntry, LogReader
 from livestage.storage.log_format import correct_header
 from livestage.storage.log_growth import WINDOW_S, estimate_growth
-
-MANIFEST = JobManifest(
-    job_id="job",
-    config=JobConfig(name="job", model="module:Model", stage_count=1),
-    numerics_profile="profile",
-    fingerprint={},
-    batch_schema={},
-    stages=(StageManifest(bytes(16), 1, 1),),
-)
+from tests.support.bit_flips import flip_byte
+from tests.support.log_files import MANIFEST, create_entries, open_writer, read_entries
 
 
 @pytest.fixture(autouse=True)
 def use_short_segments(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(log_format, "STEPS_PER_SEGMENT", 4)
-
-
-def create_entries(count: int) -> list[LogEntry]:
-    entries, previous_hash = [], compute_genesis_hash(MANIFEST.job_id)
-    for step in range(1, count + 1):
-        batch = bytes([step]) * (3 * step)
-        digest = compute_secure_digest(batch)
-        record = CommitRecord(
-            previous_hash,
-            BatchRecord(step, digest, 1, "feed", step),
-            StepSpec(step, digest, 1, 1),
-            Reduction(0.5, 2.0),
-            (StageResult(b"a", b"b", b"c", b"d", b"e"),),
-            (("w0", "w1"),),
-            (),
-            1,
-            0,
-            100.0 + step,
-        )
-        entries.append(LogEntry(record, batch))
-        previous_hash = record.compute_hash()
-    return entries
-
-
-def open_writer(directory: Path, manifest: JobManifest = MANIFEST) -> LogWriter:
-    return LogWriter(LocalFileSystem(directory), manifest, "")
-
-
-def read_entries(directory: Path) -> list[LogEntry]:
-    return list(LogReader.open_directory(directory).iterate_entries())
-
-
-def flip_byte(path: Path, offset: int) -> None:
-    data = bytearray(path.read_bytes())
-    data[offset] ^= 1
-    path.write_bytes(data)
 
 
 def write_base_snapshot(directory: Path, step: int) -> None:

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.storage.snapshots import SnapshotReader, write_snapshot
 from livestage.storage.state_layout import read_trailer
-from tests.storage.test_snapshots import IMAGES
+from tests.support.snapshot_images import IMAGES
 
 seeded = settings(derandomize=True, database=None, deadline=None, max_examples=1000)
 # JSON characters are likelier than other bytes to leave a header that parses.

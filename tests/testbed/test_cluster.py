@@ -18,12 +18,12 @@ from livestage.protocol.config_files import save_config
 from livestage.testbed.cluster import LocalCluster
 from livestage.testbed.processes import ClusterError
 from tests.commands import build_command, read_json, run_command
+from tests.support.testbed_job import JOB
 
 pytestmark = pytest.mark.cluster
 
 QUICK = Path(__file__).parents[2] / "examples" / "scenarios" / "quick.toml"
 SCENARIO_TIMEOUT_S = 300
-JOB = create_forecaster_job(stage_count=1, holders_per_stage=2)
 
 
 @contextlib.contextmanager

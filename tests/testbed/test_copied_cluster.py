@@ -7,7 +7,7 @@ import pytest
 from livestage.protocol.config_files import load_config
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.testbed.cluster import LocalCluster
-from tests.testbed.test_cluster import JOB
+from tests.support.testbed_job import JOB
 
 
 @pytest.mark.cluster

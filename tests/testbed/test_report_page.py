@@ -8,7 +8,7 @@ from livestage.testbed.checking.checker import check_history
 from livestage.testbed.checking.timeline import Timeline
 from livestage.testbed.scenarios import figures
 from livestage.testbed.scenarios.report_page import render_report
-from tests.testbed.test_checker import SCENARIO, crash_and_delay, create_run
+from tests.support.scenario_runs import SCENARIO, crash_and_delay, create_run
 
 
 def render_crash(delay_s):

@@ -12,7 +12,7 @@ from livestage.worker.actions import Outbox, Send
 from livestage.worker.publication import Publication
 from livestage.worker.step_outputs import StepOutputs
 from livestage.worker.subscription import StreamPosition, Subscription
-from tests.worker.test_subscription import STEP, STEP_TIME_S, create_holders
+from tests.support.subscription_holders import STEP, STEP_TIME_S, create_holders
 
 SOURCES, SUBSCRIBERS = create_holders("source", 2), create_holders("subscriber", 2)
 

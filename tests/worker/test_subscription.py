@@ -13,13 +13,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 from livestage.worker.actions import Outbox, Send, SetTimer
 from livestage.worker.report import Report
 from livestage.worker.subscription import StreamPosition, Subscription
-
-STEP = 10
-STEP_TIME_S = 0.5
-
-
-def create_holders(prefix: str, count: int) -> tuple[Peer, ...]:
-    return tuple(Peer(f"{prefix}{index}", "", True, True, True) for index in range(count))
+from tests.support.subscription_holders import STEP, STEP_TIME_S, create_holders
 
 
 class Subscriber:
