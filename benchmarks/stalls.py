@@ -1,7 +1,7 @@
 """Runs scenarios over several seeds, and prints each one's figures with the worst seed's first.
 
     python benchmarks/stalls.py examples/scenarios/*.toml --seeds 1 2 3 4 5 --output /var/tmp/stalls
-    python benchmarks/stalls.py --plot /var/tmp/stalls/evening_reclaim-1 --output docs/reclaim.png
+    python benchmarks/stalls.py --plot /var/tmp/stalls/evening_reclaim-1 --output journal/reclaim.png
 
 The exit code is 0 only if every run kept the promises and had its expected outcome.
 """

@@ -5,6 +5,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 
 ## Measurements
 
+- [Measurements: a summary up to `ef3d5460`](measurements-summary.md)
 - [Measurements: the reference job, stalls, replay and export](measurements-fleet.md)
 - [Measurements: step times and fleet changes against other systems](measurements-steps.md)
 - [Measurements: copy strategies, pacing, sources and holder counts](measurements-migration.md)

@@ -85,10 +85,10 @@ python -m benchmarks.reference --data cesnet-hourly --feed-options='--value-colu
     --job options.log_scale=true holders_per_stage=$((2 * K)) data_parallel_size=$K microbatch_count=$((48 * K)) \
           matmul_precision=int8 gradient_bits=$((K > 1 ? 2 : 32)) boundary_bits=8 \
     --stages 2 --period 0 --reclaim 0 --settling-steps 0 --duration 6 --output results --index "$INDEX" --hosts $HOSTS
-python -m benchmarks.reference.plot_scaling docs/scaling.svg   # from the runs' tokens_per_s in benchmarks/reference/scaling.csv
+python -m benchmarks.reference.plot_scaling journal/scaling.svg   # from the runs' tokens_per_s in benchmarks/reference/scaling.csv
 ```
 
-![Tokens a second against servers](../docs/scaling.svg)
+![Tokens a second against servers](scaling.svg)
 
 | Servers | Commit | Gain from four times the servers, at 1 Gbps | At 10 Gbps | Target |
 |---|---|---|---|---|
@@ -164,7 +164,7 @@ trips, a server's power loss stalled 0.01 to 0.04 s, a site's 0.48 s and the lea
 
 The peak in this run of `evening_reclaim` is the leader's crash.
 
-![Step times through an evening reclaim on 240 servers](../docs/reclaim.png)
+![Step times through an evening reclaim on 240 servers](reclaim.png)
 
 ## Full size
 

@@ -4,7 +4,7 @@
 
 A stall figure means little without the usual tools on the same model and links. Their results depend on
 settings, so `benchmarks/peers/fleet_changes.py` decides each doubt in their favor.
-[The figures](../docs/performance.md#fleet-changes-in-other-systems) are in the manual.
+[The figures](measurements-summary.md#fleet-changes-in-other-systems) are with the other measurements.
 
 ## Bound
 

@@ -11,7 +11,7 @@ Two alternating runs of `8eed818` and `88917a0`, four scenarios at a time on an 
 | `planned_changes`: CPU per holder and step, s | 0.112, 0.100 | 0.135, 0.131 |
 | The same: the leader's cores | 0.074, 0.068 | 0.171, 0.165 |
 
-[The manual](../docs/performance.md#stalls-at-scale-1100) has the figures after the changes below, for other seeds.
+[The summary](measurements-summary.md#stalls-at-scale-1100) has the figures after the changes below, for other seeds.
 
 ## The saturated handoff
 

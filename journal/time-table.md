@@ -100,7 +100,7 @@ The last questions for 240 machines: how does the last release do on the same ma
 do 16,384 tokens that are computed once, and what limits the job at 32,768?
 
 All four runs shared one set of Zen 5 machines, with int8 peaks of 0.65 to 2.3 (median 1.10) trillion multiplications a second and 15 to 87 (median 40) GB/s.
-The code was `6d4ce6ca`, which adds the [changes for new holders](full-size-stalls.md). [Performance](../docs/performance.md#the-reference-job) has each run's rate and stalls.
+The code was `6d4ce6ca`, which adds the [changes for new holders](full-size-stalls.md). [The summary](measurements-summary.md#the-reference-job) has each run's rate and stalls.
 
 | | 8,192 every 2 s | 16,384 every 2 s, computed once | 32,768, saturated |
 |---|---|---|---|
@@ -139,7 +139,7 @@ The code was `6d4ce6ca`, which adds the [changes for new holders](full-size-stal
 The questions for 240 machines: do those gains hold, what is the largest load that keeps up, how long does a refresh of 50,000 forecasts take, and how fast is PyTorch on the same machines?
 
 All runs were of `ef3d5460` on one set of Zen 5 machines, with int8 peaks of 0.49 to 1.64 (mean 1.10) trillion multiplications a second and 15 to 91 (mean 42) GB/s. Those means
-are within 2% of the previous section's. [Performance](../docs/performance.md#the-reference-job) has each run's rate and stalls.
+are within 2% of the previous section's. [The summary](measurements-summary.md#the-reference-job) has each run's rate and stalls.
 
 | | 8,192 every 2 s | 16,384 every 2 s, computed once | 32,768, saturated |
 |---|---|---|---|
