@@ -44,9 +44,9 @@ On other machines, whose mean peak rate was within 1%, `4c704af5` trained 2,786 
 In the first row's run, a batch committed about 3.6 s after it was due, and at most 4.4 s. The median migration took 16 s and the longest 22 s, [before a later change](planned-stalls.md#switches-that-discarded-chunks), the longest
 drain 30 s, and the export 49 s. The leader used 0.64 cores with its etcd member. The [journal](time-table.md) shows where the time goes.
 
-The same job at `6d4ce6ca`, on other machines:
+The same job earlier, on other machines:
 
-| Load | Events | Tokens a second | Longest stall: planned change; crash; undisturbed |
+| Commit | Load | Events | Tokens a second | Longest stall: planned change; crash; undisturbed |
 |---|---|---|---|---|
 | `6d4ce6ca` | **8,192 tokens every 2 s** | All | **4,120: it kept up** | 1.52 s; 1.48 s; 1.90 s |
 | `6d4ce6ca` | 16,384 every 2 s, computed once | Reclaim, return, crashes | 7,930: it fell behind by 3% | 2.04 s; 0.72 s; 2.12 s |
