@@ -1,4 +1,4 @@
-"""The gradient encoding of docs/formats.md in NumPy."""
+"""The gradient encoding of `livestage.compute.step.gradient_codec` in NumPy."""
 
 import hashlib
 

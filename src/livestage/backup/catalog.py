@@ -1,4 +1,4 @@
-"""The files of a backup location. `docs/formats.md` describes them.
+"""The files of a backup location: an index for each `Backup`, and the `StoredFile`s that backups share.
 
 A backup exists once its index does. The index is written last, and names only files that were read back.
 """

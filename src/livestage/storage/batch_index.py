@@ -1,6 +1,7 @@
 """The record hashes, producers and batch keys of a log's complete segments, which no trim deletes.
 
-Each segment has a block at a fixed offset. A block that is absent or damaged fails its checksum.
+Each segment has a block at a fixed offset: a `_HEADER` (format version, first step, its previous hash), a
+`_ROW` for each step, and the digest of both. A block that is absent or damaged fails that check.
 """
 
 import contextlib

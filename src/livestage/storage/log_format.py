@@ -1,4 +1,8 @@
-"""The bytes of the commit log. `docs/formats.md` describes them.
+"""The bytes of the commit log.
+
+A segment is named after its first step, and is a sequence of entries without padding. An entry is a header,
+a `CommitRecord` in MessagePack, and the batch. The header, little-endian: `ENTRY_MAGIC`; u32 format version;
+u64 step; u32 record size; u64 batch size; the record's XXH3-128; the XXH3-128 of those 44 bytes.
 
 An entry's bytes, its segment and its offset depend on the committed history alone. Every replica
 therefore has identical files, and writing an entry again in place is always safe.

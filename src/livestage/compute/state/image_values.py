@@ -1,4 +1,4 @@
-"""The values in an image's trailer. docs/formats.md describes them."""
+"""The values in an image's trailer: JSON with the parameter groups, the scheduler and the keys below."""
 
 from collections.abc import Mapping
 from typing import Any

@@ -1,4 +1,14 @@
-"""The encoding of weight gradients between shards. It has no state, and the same bits on every CPU."""
+"""The encoding of weight gradients between shards. It has no state, and the same bits on every CPU.
+
+With 32 bits, it is the float32 values, and every NaN is 0x7FC00000. With b = 8, 4 or 2, a block is a u16 and
+2b u32 words. Bits 3 to 15 of the u16 are bits 18 to 30 of a float32 scale, and bits 0 to 2 the rotation r:
+0 in a sum, and 1 + shard % 7 in a piece. Element i has the b bits from bit b * (i // 2b) of word i % 2b: a
+sign above a level's index. Levels are the index plus 0.5 for 8 bits, and otherwise Lloyd-Max normal levels.
+
+To decode block n, for k = 1 and then 0, apply the unnormalized Hadamard transform to the signed levels, and
+negate element i if bit i is set in output 16n + 2r + k of SplitMix64. Then multiply by the scale. The scale
+is 0 if all magnitudes are below 2^-100, and NaN if one is NaN or at least 2^100.
+"""
 
 from collections.abc import Sequence
 from dataclasses import dataclass

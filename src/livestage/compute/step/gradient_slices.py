@@ -1,4 +1,4 @@
-"""The pieces and sums of one sharded step. Both have one format, which `docs/formats.md` defines.
+"""The slices of a sharded step. A piece is one shard's slice, and a sum adds the pieces in shard order.
 
 A payload is a `Reduction`, the size of a `_Header`, that header, and the encoding of each present segment.
 An infinite `squared_norm` marks a step that must be skipped. Otherwise a piece's `squared_norm` is 0.

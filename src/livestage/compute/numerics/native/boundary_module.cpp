@@ -1,4 +1,6 @@
-// The 8-bit encoding of boundary tensors in the Python module `_native`. docs/formats.md defines it.
+// The 8-bit encoding of boundary tensors in the Python module `_native`.
+// A block is a bfloat16 scale s, its largest magnitude rounded up, and an int8 for each element.
+// x is stored as q, the nearest integer to x * (127 / s), and read as q * (s / 127), all in float32.
 // Every operation is IEEE-exact or an integer one, so vectorization keeps the bits.
 #include <Python.h>
 

@@ -1,4 +1,4 @@
-// The gradient codec. docs/formats.md defines the encoding. Forms and threads do not change its bits.
+// The gradient codec, which step/gradient_codec.py defines. Forms and threads do not change its bits.
 #pragma once
 
 #include <cstdint>
