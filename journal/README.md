@@ -33,6 +33,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [One history](one-history.md)
 - [Batches have an origin](batch-origin.md)
 - [Changing computed bits without losing a job](compute-version.md)
+- [Every case of an upgrade](upgrade-cases.md)
 - [Commands take effect once and in order](command-order.md)
 - [Changing the coordinators](coordinator-changes.md)
 - [The leader's CPU at 1,000 servers](leader-cpu.md)

@@ -39,3 +39,16 @@ That doubles the upload, and keeps the index at one entry for 256 steps instead 
 S3 has no lock that pyarrow offers. A backup lists the indexes after writing its own, and withdraws it if another has appeared, so of two concurrent ones at most one deletes files.
 
 `--keep` never deletes a step, because retention trims the job's log on the ground that the backups have it.
+
+## The scrub, and the alert
+
+| Property | Rule |
+|---|---|
+| Incremental | A backup adds the new steps and the queue. It exports a snapshot when an [automatic one](../docs/operations.md#automatic-snapshots) would be due, and needs that much space in `--work-directory` |
+| Verified | The steps are checked against the hash chain, and the snapshot against its commit record. Each file is read back before the backup counts |
+| Safe to interrupt | No file changes, and none is deleted before the next backup counts |
+| Scrubbed | Each backup checks the size of all older files, and reads 64 MiB of them again, plus 1 MB for each second since the last one. No file stays unread for over 30 days. A damaged one is replaced if the job still has its data, and is otherwise named in a warning |
+| `--keep COUNT` | Deletes the snapshots and queues of all but the newest backups, by default 3. It never deletes a step |
+| One history | A location accepts only a job that continues its newest backup. After a restore of an older one, or a `history choose` that abandons it, use another URL |
+
+`status` shows that backup's step and age. It warns with `backup_overdue` after three times `--every` and at least 60 s, or two days without that option, plus 100 s for each GB of state.

@@ -64,3 +64,32 @@ would need the successor to commit its queue, which it cannot before `recover`. 
 |---|---|---|
 | Lines of `client/` for selection, matching, carry-over and resubmission | 1,128 | 755 |
 | Tests that are expected to fail | 4 | 0 |
+
+## What an import submits and refuses
+
+It refuses a snapshot from which the successor did not start, directories of [two histories](../docs/operations.md#two-histories), those of less than a
+majority of the old coordinators, and directories that are damaged or lack acknowledged data. Pass all that exist, since only the newest shows
+that another is an old image. `--accept-loss` continues with what is left. A repeat cannot add a damaged batch that it has passed over, and says so.
+If the successor's batch schema rejects a remaining batch, the command submits none. Let the old job train on them before the export, or omit
+those batches with `--accept-loss`.
+
+Directories last written by version 0.1 do not say which queued batches were accepted, or by whom, so the command refuses a queue. So it does a trimmed log
+that has lost a producer's last batch. Start the old job once with this version. If its metadata store is lost, [decide](../docs/operations.md#batches-that-no-disk-can-decide) about the queue:
+the producers continue from their last logged numbers, and the queued batches that you submit get the producer `job-JOB_ID`.
+
+| An abandoned batch whose | Is submitted as |
+|---|---|
+| Sequence number is free in the job | That producer's next batch, with its [cursor](../docs/api.md#python) |
+| Number is taken, or that was retrained or carried over | `carried-over` |
+| Producer has a cursor, and gave the job different batches | `carried-over`, if you [decide so](../docs/operations.md#batches-that-no-disk-can-decide). The producer keeps the job's cursor |
+
+`history carry-over` and `log resubmit` refuse, and name the steps, if submitting a batch could repeat it and omitting it could lose it:
+
+- The job has the same bytes, and an earlier release retrained, carried over or trimmed one of the two, which recorded no origin.
+- The job's log is trimmed past the last common step, and no live coordinator has the [index](../docs/formats.md#trimming) of those steps.
+- Version 0.1 queued the batch.
+- Its producer has a cursor, and gave the two histories different batches. It continues from the job's cursor, so the job gets all data that the source
+  still has. Submit only the steps whose data is gone, such as those of files that were deleted before the feed read them again.
+
+Repeat the command with `--submit-unknown FIRST-LAST` for each range of those steps that the job lacks, or with `--submit-unknown none`. It omits the others.
+The steps are numbered as in the directories, so a range needs one history at a time.

@@ -33,3 +33,15 @@ Only the last was built.
 |---|---|
 | `tests/provisioning/test_renewal_under_load.py`: 0.2 s steps, six etcd restarts | Longest stall 0.30 s in 151 steps, and the replay matches |
 | A fleet that `88917a0` created and trained, then upgraded and renewed | Longest time from submission to commit 0.32 s in 179 steps |
+
+## Validity, and how a revocation spreads
+
+Connections between nodes check only the expiry, so a worker whose clock is behind can still join. The HTTP API and etcd
+also check the start of the validity, which is a day before the issue.
+
+The name goes into the metadata store, and onto each worker's disk. Every node then closes that
+name's connections, ends its open requests and refuses new ones. A node that has heard no leader for 20 s, and a coordinator
+that has heard no majority either, serves nobody: no state, log, snapshot, manifest, commits, events or validation results.
+`revoke` returns once every coordinator and every member of a stage has the name, or after 25 s if one does not answer. A
+restarted node serves no batch and no state until it has the list. `livestage start`, `history show` and `history choose` work
+without a leader. The lists on that coordinator's disk and of the workers that it hears apply to them, so a restored disk undoes no revocation.

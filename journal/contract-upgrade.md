@@ -73,3 +73,27 @@ To test the copy, release 4c704af5 ran 15 files of its own test suite, and recor
 differs from the running one in that release too, and `legacy` gave the same result as its executor. The other 32 could not be rebuilt, because their tests patch the model or it reads a clock at import.
 
 The first sharded log failed to replay: `omit_defaults` does not apply to an `array_like` struct, so a new empty field changed every gradient sum.
+
+## What the upgrade does with each kind of job
+
+| The job has | The upgrade |
+|---|---|
+| A frozen stage without a schedule, or with another one | Copies [one schedule](../docs/updates.md#what-continues) to all stages |
+| No `PYTHONHASHSEED` in its manifest | Records the number of most of its holders |
+| A buffer whose option an update of release 5548648 changed | Gives it the option's values, unless steps have changed it |
+| A counter or a cache in an attribute | Halts with `upgrade_refused`. Register a buffer of that name, which gets the stored value, or list the name in `scratch_attributes`. A successor with a new buffer in a layer must keep the split |
+| Optimizer tensors in a list, or by index | Halts with `upgrade_refused`, since the positions were each stage's own. Set `is_update_stage_local = True`. `check` reads no stored state, so it accepts this model |
+| A `learning-rate` scale and a [custom update](../docs/models.md#rule-4-update) | Halts with `model_error` until `learning-rate --scale 1`. `check` does not know the scale |
+| Code that breaks another rule, or that needs one microbatch | Halts with `model_error` in its next step |
+
+Release 0.1 stored no attribute of a model or an optimizer. So those start from their built values, as they did at each restart in that release, and a counter halts with `model_error`.
+
+The releases before 4c704af5 stored neither the seed, nor a `ModuleModel`'s split, nor any built value. So two jobs that differ in
+those can write the same export, and no successor can tell a trained buffer from an option's, or a decayed rate from a configured one.
+In a successor of such an export:
+
+- Buffers continue. The rate and the optimizer's other arguments are the new job's, and `ReduceLROnPlateau` keeps its reductions.
+- An attribute that the build draws at random is drawn from the new job's seed and split, so keep both.
+- Without a count of updates, as with plain SGD and a scheduler that has its own `step` method, the step number serves.
+
+The same holds for an `update` of the code before the upgraded job's first step. After that step, the state and its exports record the built values.

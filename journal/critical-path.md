@@ -93,3 +93,19 @@ within 8 s (155 before), the same 2.5 s stall, and slower exports and migrations
 The same runs had steps of 2.8 to 3.0 s during the return, against 1.6 to 1.9 s after it. The leader's log showed a delay of up to 0.32 s for the learners.
 A delayed step starts only after the previous commit, so it also loses the overlap with that. Sharded steps are now delayed only for a stage
 that lacks two staying holders.
+
+## The parts that `trace` prints
+
+| Part | Is |
+|---|---|
+| latency; wire and TLS | Half of a link's shortest round trip, for each hop; the rest of a tensor's transfer |
+| passes; weight gradients | The forward and backward passes; the deferred products and, with shards, their encoding |
+| gradient exchange; gradient sums | With shards, the transfers among a stage's holders; adding and loading them |
+| loss and norm | Their hops to the first stage and back |
+| update; write and fsync | The optimizer and the state's digest; the step record, which is written at the same time |
+| Python and IPC | The worker's own code, and its handoffs between threads and to the executor |
+| waiting | Time until a coordinator's message or a timer, as after a fault |
+
+With a backlog, the next step starts after the first stage's update, so steps commit faster than their paths are long.
+Workers always record, and keep the newest 2 MiB in memory, which is about 50 steps of 64 microbatches.
+The command measures each worker's clock, so the servers need no time synchronization.

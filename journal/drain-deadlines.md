@@ -61,3 +61,15 @@ On real processes, with the scenario of the problem, on a loaded host:
 - The step after a hold was reported as `step_stuck`, because the delay had already fallen. Status now has the delay
   that the running step got.
 - The forecast assumes 1 Gbps until a copy has measured a link. `drain` therefore also warns while it waits.
+
+## The forecast, and the end of a drain
+
+To meet a deadline, the leader delays steps and pauses exports of that stage. If all of a stage's holders leave and the
+forecast says `the notice is too short`, training can stop until a copy ends or the deadline passes. The forecast assumes
+1 Gbps until a copy has measured a link. It then shows the risk as `unknown`, and `drain` warns while it waits.
+Afterwards it uses the lowest rate among the workers' last copies.
+
+A drained worker stays out until `uncordon`, or a restart after its release or its deadline. A further `drain` can shorten
+the deadline, and replaces one that has passed. SIGTERM drains a worker too, which then
+exits when it is released, or after `drain_timeout_s`. A restart dates from the creation of the process,
+which includes a wrapper script that ends in `exec`.

@@ -115,3 +115,7 @@ In three alternating runs, encoding 50,000 rows of 3 columns for their digests t
 
 A batch with more files than a cursor holds still stops a feed that has lost its state file. Its other positions could go into the batch's header, but 64 KiB
 only moves the limit. Searching for the files whose ends give the cursor's digest fails once one of them is deleted. Neither was built.
+
+## The digests in a cursor
+
+A file's partition is 16 hex digits of its first `row_digest`, the first 12 of the XXH3-64 of its lines up to the second row, each with one comma for each inner run of the characters `,;\|."`, space, tab and byte-order mark, without the outer runs and its terminator, and seeded with that of the line before, and `.INDEX` if needed. A partition `absent-ROW_COUNT-DIGEST` stands for the first rows of a file that the migration did not find. `row_digest` is the XXH3-64 of a row, seeded with that of the row before. A row has its filled cells in the order of the names: first each number as float64, and then each text after the byte 0xFF. A decimal with up to 15 digits before its point counts as a number also in text. A series' time is the first number. A Kafka partition has its number, the next offset and the XXH3-64 of the last value. Prometheus has the partition `samples`, 2^21 times the last sample's Unix milliseconds plus its number among that time's samples, and a digest: the upper 32 bits of the XXH3-64 of its sorted labels as JSON, and the count of samples from the start of the previous hour. Its partition `late` counts the samples that were read again.

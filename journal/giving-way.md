@@ -52,3 +52,16 @@ holders of 8 of 16 stages. With copies of 12 s and a lead of 132 s, all were rel
 
 A stage with enough other holders would never have been refilled: the leader took every drain that a worker requested for a restart, and waited until the worker had been
 silent for a while, which a live worker never is. A Kubernetes cordon had the same fault. A heartbeat now says whether the drain lasts.
+
+## What gives way in each deployment
+
+The model runs at niceness 19. Its I/O and checkpoint writes have the idle class, which the BFQ and mq-deadline schedulers honor.
+Heartbeats, votes and step records keep their priority, so a starved worker stays live, and is replaced as a slow one.
+The kernel first divides a core between cgroups or sessions, so the rest depends on how the worker runs:
+
+| The worker runs | What gives way |
+|---|---|
+| Under systemd | `deploy/livestage.slice` has 3% of another slice's weight. Without that file, the worker has an equal share |
+| In Kubernetes | The DaemonSet's small CPU request |
+| In another CPU cgroup, such as a container's | Nothing, until you give it a low weight beside the competitor's cgroup |
+| In no CPU cgroup | Each executor, in a session of its own with the lowest weight |

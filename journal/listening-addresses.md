@@ -5,3 +5,8 @@ unless they are loopback would still fail in silence where a machine and its pee
 name now means all interfaces, with no lookup. Two nodes on one machine with two names and one port now conflict,
 but with an error. etcd keeps binding a literal address, since `init` cannot know whether a machine is behind NAT, and
 the alternative opens etcd on every interface of every fleet.
+
+## Slow name servers
+
+A node that connects to a DNS name tries all its addresses. If the lookup takes over 0.25 s, it uses the name's last result,
+and closes that connection if the lookup then gives another.

@@ -50,3 +50,8 @@ the member's own certificate, which the gateway uses internally.
 | Certificates without a common name | Still 21 warnings for 21 requests |
 | No `Accept` header | No warning, but rejected: etcd recognizes gateway requests by that header, and without it gives them the identity of the member's certificate |
 | `log-level: error` (chosen) | Also hides etcd's other warnings, such as slow syncs. Coordinators log `store_error` when a request fails |
+
+## Damage while the store runs
+
+A SQLite file that becomes corrupt while it is open is renamed to `FILE.damaged` and rebuilt likewise. If its `-wal` or `-shm` file is deleted,
+or a process holds its write lock for 8 s, the coordinators replace it by a complete copy.

@@ -115,3 +115,12 @@ All changes since `88917a0`, up to `a71ebf8`. Renames and added assertions are o
 | The leak test sums a worker's processes; the bit flip writes to the image's file | As strict | The same margins and assertions |
 | Resubmission ignores a rival batch on one of three disks | Stricter | It asserts the exact batches, and still refuses an ambiguous version 1 directory |
 | The client's close test starts one worker | As strict | A leader needs a witness, and the assertion is unchanged |
+
+## The rule of `safe-to-stop`
+
+`safe-to-stop` exits with 3, and says why, unless these remain without the named nodes: two holders of their stages, a majority
+of coordinators with a complete log and queue, and a connected majority of healthy etcd members. One of those coordinators must reach
+such a majority, an etcd member and two holders of each stage, so that it can lead. A node counts only if, after the request, it has
+synced a file, reached its peers and its executor, and had the newest step. Two holders of each adjacent stage must reach a remaining holder.
+`drain`, its forecast and `change-coordinators` use the same rule.
+The command takes 2 s for workers, and up to about 6 s for other nodes or to refuse.

@@ -216,3 +216,23 @@ all fell at the same phase, about when a step starts, and their stalls are not t
 
 The recorded run logged `worker_ahead_of_store` twice, which can mean that etcd lost commits. Both came from a deposed
 leader at the end of its partition, and it stepped down within 14 ms.
+
+## Runs on earlier commits
+
+| Check | Commit | Size | Result |
+|---|---|---|---|
+| Simulator | `10bbc0a` | 100,000 small seeds, 512 at 240 servers, 48 at 1,000 | No safety violation. Four runs missed P4 and six did not regain their holders; each cause is fixed and has a test |
+| Simulator | `5ef02b1`, `5a774db`, `73291b2`, `9ea0efd` | 5,750, 14,950, 3,300 and 3,600 new seeds over all six ranges | No safety violation. Three runs missed P4, and one left a temporary file |
+| Scenarios `evening_reclaim` and `full_size_handoff` | `b17ced2` | 240 servers and 190 steps; eight servers with 1.5 GB a stage | No violation. Longest stalls of 0.89 s and 0.29 s |
+| A crash of 40 of 240 servers | `b17ced2` | 85 steps on 32 cores | No violation; longest stall 0.78 s |
+| `tests/faults --sharded` | `3f7fd1d` | 47 tests, four at a time | All pass. A sharded step takes twice the CPU time, so an overloaded machine falls behind their feed |
+| `benchmarks/soak.py` | `b40cb83` | 20 minutes, 8,010 steps, 175 faults, 16 exports, on 10 cores | No violation and no growth; longest stall 2.4 s. Eight further kills of the leader were reported as not exercised |
+| An independent record of requests, with its own checker | `73291b2` | 19 runs, 14,923 steps, 84,688 requests, 537 faults and planned changes, with and without shards | No lost step or wrong result. Four restarts took 35 to 50 s at load averages of 80 to 140, and 8 to 12 s on idle cores |
+| Upgrades from `88917a0`, `ac6e081`, `5548648` and `4c704af5` | Builds of 0.5.0 | 11 fleets, some with crashes during the upgrade; 11 feeds of rows and of series from each release | All continue, repeat no row, and replay to the same bits. `88917a0` stored no pending rows, so those of a deleted file are lost |
+| An independent record of requests with cursors, with its own checker | Builds of 0.5.0, two runs at `0283cc17` | 5 runs, 1,860 steps, 68 faults, with and without shards | No lost batch or wrong result. Three stalls exceeded 35 s on saturated cores, none at that commit |
+| `benchmarks/audit` on one machine | `72b7b08` | 3,446 steps: `faults`, `operator` and `histories` with two shards, 4 bits and int8, and `revisions` | No violation. The longest stall was 10.4 s, after a killed `rollback` command |
+| `benchmarks/audit` on separate machines | `39cf15a` | 26 machines, 536 steps: power losses of servers, sites, coordinators and everything; partitions; a destroyed server | No violation. Commits were at most 14.1 s apart, when everything lost power for 3 s |
+| `benchmarks/machines/random_faults.toml` | `39cf15a` | 27 machines, 490 steps, the same kinds of faults | No violation. Stalls of 9.6 s after everything lost power, 0.06 s for one server, and at most 0.96 s otherwise |
+| `benchmarks/machines/no_faults.toml` | `39cf15a` | 27 machines, 150 s | No failover or demotion; longest stall 0.03 s |
+
+The separate machines had round trips of 5 to 20 ms, jitter and 0.1% packet loss. Three of them were coordinators.

@@ -226,3 +226,23 @@ The set of coordinators is also in the store, and applies to a coordinator as so
 coordinator between absent, non-voter and voter, so old and new majorities intersect. The voters change only once a majority of
 the new ones has every accepted batch and archived record. Coordinators contact the workers and peers that they do not hear.
 That brings back a node with old addresses, and shows a removed coordinator with an old disk a witness that blocks it.
+
+## Layouts, overlapped steps and views
+
+With `data_parallel_size = "auto"`, the leader chooses the shards' count and sizes, which all stages share. The commit of a step stores that *layout*
+for the first step that is not yet listed, so every leader lists the same one. A vote has the digest of its step's plan, and counts for no other.
+A leaving holder stays for the stored layouts that need it. A new holder's first shard is slow, so no commit waits for it while the stage has enough others.
+
+Forward passes of either step run first, even before calls that are already queued, and otherwise the older step's calls. A holder with several shards runs them concurrently.
+Updates and votes stay in order, and at most one applied step is uncommitted.
+
+No bit depends on this order. A skipped step, a rollback and the first step of an update overlap no predecessor, and a learner and a replay run one step at a time.
+So does a holder whose executor has failed, until the failed step has committed: otherwise a bad batch would keep destroying the step before it.
+
+A worker's *view* has what concerns it of the leader's state. After the first, the members of a stage get one shared *delta* of the
+fields that changed. A delta applies only to the view that it was computed from, and a worker that has another asks for the whole view.
+A heartbeat that repeats the last one only shows that its sender is live. The leader reviews all workers at once if one falls
+silent or reports a fault, and otherwise at least twice a second.
+
+A coordinator reads its workers' connections in short turns between its other work, and adds the age of what it has not yet read
+to their timeouts. So a leader that is behind with them still renews its lease, and demotes nobody for its own delay.

@@ -100,3 +100,25 @@ So it did not collapse at this size. The cause of the original runs stays unknow
 - **Deleting the throttle's delay for starved copies.** The queue seemed to replace it, but after an unrelated change a saturated stage missed its 120 s again.
 - **Relaying after 1 s without an answer.** On saturated links, the relayed streams made a 4 s step take 12 s. The relay now waits 5 s.
 - **A timeout of 2 s beside a saturated source.** Three learners took turns, and wasted half of the bytes. Late heartbeats of the source now select the longer timeout.
+
+## The leader's messages and the copy queue
+
+| Message | Cause |
+|---|---|
+| `its peers cannot dial ADDRESS` | Other workers open no connection to the worker's port, although it reaches them. Check its `host`, the firewall and any port forwarding |
+| `reaches no holder of an adjacent stage` | Its links to that stage have been down for three step times, and at least 4 s |
+| `casts no vote for step N` | The step is as overdue, and this holder has its inputs or is the likeliest reason why they are missing |
+| `and another holder compute different results` | Two runs of the step differed. A third holder decides which is wrong |
+| `delays every commit` | Each commit of the last 10 s waited for it |
+| `the migration of stage N made no progress` | A learner stalled. It fills no vacancy for 25 s if that lasted 10 s, and for twice as long after each further failure |
+
+Each worker dials two others every 10 s, and twice a second while that fails.
+
+Stages choose servers by their deadlines: first one that a reclaim would lose, then those whose commits wait, then the smallest. A stage
+takes a spare, or a member of a stage that stays better off than itself. So every stage has three holders before any has a fourth,
+unless `holders_per_stage` is 2. A server moves for a better spread only after it has been live for 10 s.
+With shards, each stage also gets its share of the fast servers, judged over the last one to five minutes.
+
+Each holder serves one copy at a time, and further learners wait in the stage's *copy queue*. A learner without progress for 10 s, or for
+2 s while commits wait, no longer counts. By then the candidates for its place have all dialed the stage's holders, so the next one reaches them.
+If a sharded stage has one holder, a second learner copies each chunk from the first, so that the two can commit without a slow survivor.

@@ -58,3 +58,23 @@ The simulator found that a resume during a pending rollback was logged one step 
 The limits could live in each stage's state, since all stages see the same total. But status must report spikes without the guard too, so the leader
 needs the averages anyway. It keeps them with the commit's progress, and puts the limits in the plan. A plan must not change once a view has
 listed it, so step n's limit uses the steps up to n - 2. The guard is off by default: a real surge in traffic is what a forecaster should learn.
+
+## Special cases of updates, rollbacks and spikes
+
+A cache is [no part of the state](../docs/models.md#rule-1-state), so it always has the new options. In the revision's first step, all stages adopt the schedule of the
+last stage that trains. A parameter group takes its values from the last such stage that has one of its parameters. If the number of groups changes, a group continues the old
+one with the most equal settings.
+
+- The leader queues the `--retrain` batches from its log, as the producer `retrain-STEP`, with their [origins](../docs/operations.md#two-histories). They mix with a running feed's, and take up to half of
+  the queue. The command waits until all are queued, unless the job is paused or halted, and you can interrupt that wait.
+  Until then, `status` counts the remaining ones, no trim deletes them, and a further rollback skips them. The waiting command then exits with 1, and says so.
+- A rollback also works in a paused job, and in one that is halted with `model_error`.
+- Training [stops](../docs/performance.md#the-fleet) only while the holders load the state from memory and sync it. After 25 s, the leader cancels the rollback.
+  A paused job waits for 600 s, so pause first if the disks need longer to write one state.
+- The leader also cancels it if the command is silent for 10 s, if a holder gets no data from the command or its stage for 60 s, or if an update comes first.
+- A holder needs memory for one more copy of its state, and a `max_disk_mb` of at least 3.2 times that state.
+- A trimmed log goes back only to its base snapshot. A step before the current revision's first snapshot needs the earlier code.
+
+The first 11 steps after the start, a rollback or an update have no limit, unless that changes only `name`, `holders_per_stage`,
+`max_lag_steps`, `snapshot_interval_steps` or `log_retention_steps`. Each spike raises the average as a step at the limit would, so a lasting
+rise is accepted: with a factor of 10, a hundredfold one after 8 steps.

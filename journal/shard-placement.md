@@ -62,3 +62,14 @@ Alternating the checker between the two replicas lets two delays overlap. Mean s
   learner only after the repair has had its own timeout, and a hung holder does not count when a stage gives a server.
 - The repair ended as soon as its votes arrived, before the commit, so the hung holder was not avoided and each step waited
   4 s again. An overdue step now keeps its assignment.
+
+## The leader's response to each event
+
+| Event | The leader |
+|---|---|
+| A drain | Takes replacements from the spares, or from stages with at least two more holders. A draining holder whose shard needs it stays until the replacement has caught up and started its first shard, or until two or three steps and at least 5 s before its deadline. It is released after the last step that counts on it |
+| A crash or a freeze | Gives the shard to another holder after 0.25 to 0.45 s, which starts it again unless a third holder already computes it |
+| A holder that hangs, or is cut off from other workers | Gives the shard to a further holder after three step times, and at least 4 s. The first holder leads again after a vote in time, or after 60 s |
+| A slow holder | After each commit, exchanges it with a further holder that is 15% faster, counting its CPU, its link's delay and its link's queue. Without one, gives its shard to another holder if that ends the step earlier. Steps that have started still wait for it |
+| Holders that stay twice as slow as their stage's fastest, for a minute or more | If they lead, exchanges them with spares, or with fast holders that another stage can spare. Each exchange costs two copies at most |
+| A wrong result | Runs the step again with a further holder for that shard, and quarantines the one that is outvoted |

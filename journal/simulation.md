@@ -83,3 +83,13 @@ How many of the 100,560 seeds at `10bbc0a` reached each rare path:
 | A write is refused for a coordinator's incarnation | 185 | A holder is demoted for lag | 3,550 |
 | A worker is ahead of the metadata store | 16 | A holder is demoted without state | 135 |
 | A stage is stuck despite heartbeats | 5,720 | A migration fails | 1 |
+
+## What a seed scales
+
+Tensor math is replaced by hashes of the whole state and of every input in order. The intervals between
+checkpoints, the retained records and the log segments shrink by seed, so that a run of 20 steps reaches
+them. A tenth of the small fleets have the ratios of the real one: a 12 s copy and a 2 s step. Another tenth have a
+saturated pipeline.
+
+The simulator does not cover the transport, the HTTP API, etcd, PyTorch, or races between threads: each
+function on a lane takes effect at one instant, although a crash can fall between its file operations.

@@ -58,3 +58,16 @@ attempt can tell the two apart.
 
 A call of over 10 s now takes 10 s longer if the commit needs that holder. A hang that recurs after the restart counted as the batch's, until
 [the restarts were repeated](progress-clocks.md#an-executor).
+
+## When a failed call is reported
+
+| Model code | Is reported | `status` prints |
+|---|---|---|
+| Raised an exception, or broke [a rule](../docs/models.md#the-contract) | At the second failure in a row | The traceback, or the rule |
+| Ended its process: a crash, an exit, or a kill for memory | The same | The signal or exit status, and the stack if there is one |
+| Hung, but [not on every holder](../docs/operations.md#a-slow-step) | Once one call has run for 20 s, and for three times the worker's last step. Each further attempt gets three times as long | The duration, and the stack of the interrupted call |
+
+A call of model code that is slow on every holder of a stage, as with a large batch, is left running. One holder restarts
+it every 10 s, in case all have hung. If it then returns, the others restart too. Otherwise it finishes after them, so with two holders the step's first slow call takes up to twice its time. `status` reports
+`step_stuck`, and `status --json` lists the stage in `slow_stages`. Wait, or run `livestage skip-step` if the batch
+makes the model hang.

@@ -57,3 +57,38 @@ Selectors use the last polled status, because a request of their own would block
 
 The checker takes the periods in which a stage had no copy from the injected faults, and not from the halt that
 the leader reports. Otherwise a leader that halted wrongly would excuse its own stall.
+
+## The report's files and figures
+
+| File | Content |
+|---|---|
+| `report.json`, `report.html` | The figures below; a page with what happened, which promises held, how long training stopped, and plots |
+| `commits.jsonl` | Per step: `step`, `batch_sequence`, `due_s`, `committed_s`, `loss`, `voters` |
+| `events.jsonl` | `at_s`, `event_index`, `action`, `nodes`, their `roles` then, `parameters`. Also has `release`, `deadline_kill` and `heal` |
+| `log/` | The log, for `livestage replay` |
+| `final.safetensors`, `exports/` | The cluster's export of the last step (absent if halted); requested snapshots |
+| `history.json`, `scenario.json` | The checker's input; the scenario as it ran |
+| `node-logs/` | Each process's output |
+
+| Figure | Meaning |
+|---|---|
+| `passed`, `violations`, `replay_matches` | The result. A violation has a `promise` and a `message`; `run` means that a process or client failed |
+| `outcome` | A value of `expect.outcome`, or `incomplete` if due steps remain without a reported halt |
+| `baseline_step_s`, `max_stall_s`, `p99_stall_s` | The warm-up's median service time, and stalls after it |
+| `max_commit_latency_s`, `max_backlog_steps` | From due time to commit; the most steps due and uncommitted |
+| `goodput` | Steps committed within `duration_s`, over those due. When saturated, over `duration_s / baseline_step_s` |
+| `halts` | `stages`, `step`, `reason`, `start_s` and `end_s`, as status reported them |
+| `seconds_below_two_holders`, `seconds_without_live_copy` | Counted from the fault, not from its detection |
+| `max_drain_s`, `drains` | From the notice to the release, or to the deadline |
+| `migrations` | `stage`, `state_bytes`, `sent_bytes`, the learner's scaled `link_mbps`, `duration_s` to promotion, `completed`. A catch-up without a copy has `chunk_bytes` 0 |
+| `stage_state_bytes`, `activation_bytes` | Of the largest stage |
+| `stage_utilization` | The median holder's compute time per step, over the mean time between commits |
+| `cpu_s_per_holder_step`, `network_bytes_per_holder_step`, `disk_bytes_per_holder_step` | Everything that holders and learners used, sent and wrote after time 0, migrations included. Writes to a tmpfs are not counted |
+| `peak_memory_bytes_per_holder` | The largest peak resident set, including PyTorch's shared pages, plus the private memory of that worker's other processes |
+| `slowest_steps`, `term_changes`, `incidents` | The ten longest stalls with the events near them; leader changes; what the leader reported |
+| `leader_cpu_share`, `total_cpu_cores`, `nodes` | CPU use after time 0, and each process's peak memory |
+
+Each node has its own network namespace and a veth link to a router namespace, with an MTU of 1,500. A `tbf`
+qdisc with a 50 ms queue shapes each direction. Links add no propagation delay.
+The runner's clients have an unshaped link. Nodes never see the scenario.
+Namespaces and processes end with the runner, even after SIGKILL.

@@ -76,3 +76,29 @@ The third row is worse, in one run each, and was not investigated.
 After a 12 s outage the first message arrives within 51 to 254 ms (16 runs). The dialer starts a new
 connection every 0.25 s beside the earlier ones, because the kernel repeats a lost SYN only after a second.
 Messages that wait over 1 s for a connection are dropped, so a returning peer gets no backlog.
+
+## Limits and log events
+
+Every field from a worker or an operator is bounded on arrival. A number outside its range is clamped, and a text over
+16,000 characters is shortened. Too long a list or digest closes the connection.
+
+| Item | Limit | Past it |
+|---|---|---|
+| Frame | 32 MiB of fields and 1 GiB of payload | The connection closes when the header arrives |
+| Send queue of a connection | 256 MiB or 8,192 messages | New messages are dropped. The protocol repeats them |
+| Wait for a connection | 1 s | The message is dropped |
+| Handshake | 5 s, and 4,096 at once | The connection closes |
+| Unacknowledged data, or a peer that does not read | 3 s | The connection closes, and is dialed again every 0.25 s |
+| Idle connection | 60 s | It closes |
+| Configuration file | 16 MiB | It is refused |
+
+Each appears at most once in 10 s for a peer, with `peer` and `error` fields.
+
+| Event | Cause |
+|---|---|
+| `connection_refused` | A revoked or unexpected name, another `job_id` or `protocol_version`, or a malformed frame. `error` names the field and the value |
+| `connection_lost` | A reset, a timeout, or a failed TLS handshake, such as a certificate of another fleet |
+| `certificates_reloaded`, `certificates_invalid` | The node's TLS files changed. If they are unreadable, do not match or are another node's, it keeps the previous ones |
+| `dial_failed` | Nothing answers at the peer's address |
+| `message_forbidden` | The peer's role may not send this message type |
+| `send_queue_full`, `message_too_large`, `accept_failed` | A limit above, or no free file descriptor |

@@ -15,7 +15,7 @@ All were found by the review of weakened tests at 5548648.
 | The test of a flapping link adds drops until it has three demotions | Since 4b6aa33. The added drops are right, since no promise bounds a promotion, but they could hide a kind of drop that never demotes. Now each 4 s drop that hits a holder must demote it. See below |
 | The audit accepted most failed exports | An export may now fail only during a stall of over 30 s, or with `UnavailableError` of the audit's 3 s client. Checked in one run of `crash_leader` with 11 exports, and by a mutation |
 | After overlapping faults, the audit starts P4's 30 s only when they end | Open. Those faults can leave no majority, and the audit does not record when one returns |
-| The promises are not checked on 240 separate machines with the current code | Open. [Testing](../../docs/testing.md#results) has the commit of each run |
+| The promises are not checked on 240 separate machines with the current code | Open. [The audit](../promise-audit.md#runs-on-earlier-commits) has the commit of each run |
 
 The review of the changes since 4c704af5 found these.
 
