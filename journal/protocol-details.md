@@ -191,7 +191,7 @@ stage's state in memory, and 5 times if a demoted holder starts a new copy durin
 Export uses the same pins and the same copy, for one step on all stages. Recovery offers a replayed state
 to learners, which pull it in the same way. A coordinator exports its automatic snapshots in a child process, which takes
 the holders from that coordinator's copy of the store.
-A [validation](../docs/validation.md#how-it-runs) pins a step only until a second executor has copied its weights.
+A [validation](../docs/predictions.md#how-it-runs) pins a step only until a second executor has copied its weights.
 
 ## Revisions
 
