@@ -31,3 +31,14 @@ One run each of `check` on a Llama of 3 billion parameters in 24 stages of 1.5 G
 | With the test, which took 1,106 s | 2,341 s | 4.71 GB | 12.5 GB |
 
 The other 360 s were not attributed. The profile after the test ran beside other load.
+
+## Its scope
+
+Each parameter's optimizer settings, and a `ModuleModel`'s initial values, are compared too. This is an independent check of the contract, and of what it trusts.
+
+The test uses four rows of the example batch, in one microbatch and in float32. A model that fails unsplit is refused. If `create_optimizer` works
+only for a stage, losses and gradients are compared.
+
+Above 1 GiB of state in all, the test uses two rows, keeps one stage in memory, and makes each large weight repeat its first 32 KB.
+`TMPDIR` then needs disk space for one copy of the weights, and for the activations. It takes about 45 s of one core for each stage of 1.5 GB.
+The built-in forecaster has no code to compare, and omits the test at that size.

@@ -60,3 +60,35 @@ other users of the host and to DNS rebinding, so it has a token in the URL and a
 
 The first screenshots showed a step time of 153 ms above a chart at 300 ms, since the chart includes waits for the
 feed, and "nothing to report" beside a crashed holder. The chart is now labelled, and offline members are listed.
+
+## Requests that serve the CLI
+
+| Request | Body | Response |
+|---|---|---|
+| `GET /v1/leader?known_term=&wait_s=` | | `{name, leading_term, leader, problem, coordinators}`. Waits while `leading_term`, which is 0 on a follower, equals `known_term` |
+| `POST /v1/leader/unreachable` | `{leader}` | `{}`. Tells a follower that you cannot reach `leader`. It takes over if you repeat this, or one batch, after 3 to 60 s, and it hears as many workers as the leader. A coordinator that has given way waits twice as long the next time, up to 15 s, unless it has since led undisturbed for 10 s |
+| `POST /v1/rollback` | `version`, `attempt_id`, `previous_id`, `revision`, `retrained_ranges`, `is_cancelled` | For `livestage rollback`, which must also offer the state to the holders |
+| `POST /v1/revision` | `manifest`, `attempt_id`, `should_apply` | `waiting_workers`, and `step` once it is stored. Repeat it within 3 s until then. A new split has further fields, which only `livestage update` uses |
+| `/v1/backup`, `/v1/backup/*`, `/v1/restore/*` | | Only for `livestage backup` and `restore` of the same release |
+| `POST /v1/batches/import?producer=&sequence=&origin_producer=&origin_sequence=` | safetensors | `{step}`. For `log resubmit` and `history carry-over`. It stores the origin, and no cursor |
+| `GET /v1/predecessors` | | `[job_id, ...]` |
+| `POST /v1/predecessors` | `{predecessor_job_ids, last_batches, predecessor_sequences, cursors}` | `{}`. For `log resubmit` and `history carry-over` |
+| `POST /v1/validations` | One such result | The result with its `number`. A repeat of one of the newest 1,000 is not stored again |
+| `POST /v1/uncordon?keep_quarantines=` | `{workers}` | `{}`. Also cancels drains. With `true`, it skips quarantined workers, and lists any in `quarantined` |
+| `POST /v1/coordinators` | `{endpoints, store_endpoints, is_removal_only, version}` | `{version, is_complete, waiting_for}`. One step of `change-coordinators`, taken only if `version` is the current one |
+| `POST /v1/tokens` | `{public_key, lifetime_s}` | `{authorities, chain, coordinators}`. For `livestage token` |
+| `POST /v1/join` | `{public_key, name}` | The same. Only for a token's or a joined worker's certificate |
+| `POST /v1/recover` | `{stages}` | `{}`. One part of `livestage recover` |
+| `GET /v1/history`, `POST /v1/history/start`, `POST /v1/history/choose` | | This coordinator's `HistorySummary`. They need no leader. `choose` answers once the choice is stored, with 400 if this coordinator cannot be chosen, or with 503 |
+| `GET /v1/log` | | `{first_step, head, base_step}` of this coordinator |
+| `GET /v1/log/index?step=` | | This coordinator's index block for that step, as MessagePack bytes. The reader checks it |
+| `GET /v1/log/base`, `GET /v1/log/initial` | | The base snapshot; the job's `initial_snapshot` |
+| `GET /v1/log/snapshot?step=` | | One of this coordinator's automatic snapshots, which the status lists |
+| `PUT /v1/log/base?step=` | A full-state snapshot | Checks it, stores it and trims the log. Refused if a rollback discarded that step, or needs an earlier step or batch, or if a holder needs an earlier step to restart |
+
+`/v1/commits`, `/v1/record` and `/v1/log/entries` read this coordinator's log. With the header
+`Livestage-Peer-Reads: true`, the leader reads from a peer what its own disk cannot serve. The Python client
+sends it unless the call names a `coordinator`.
+
+A request without a ticket is a new command each time that it is sent. It gets 503 if it would undo a command that was given since its
+connection was opened or last answered, because it may have been delayed. Repeating it then applies it.

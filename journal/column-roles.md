@@ -50,3 +50,39 @@ temperature in 2.
 A 32-bit counter whose increase stays between two multiples of 2^32 has the values of a slower one, and cannot be detected. One whose
 increase crosses a multiple jumps between almost 2^32 and a small value, and two such jumps stop the feed, also with `--counter-column`.
 The threshold is 0.9, because bursts on a link of 100 Mbps reach 0.87 in five minutes.
+
+## The checks of a role
+
+### Counters
+
+These increases are gaps:
+
+- A reset, and a wrap at 2^64. A decrease of a `counter32` is a wrap if it implies at most twice the highest rate near it.
+- One across missed polls, or across a clock change in local time.
+- One beside a failed poll that is logged as 0, -1, 2^32-1 or 2^64-1.
+- A first increase from 0 that is over 100 times all later ones, since it may follow failed polls.
+
+A 32-bit counter that gains over 2^32 between two polls has exactly the values of a slower one: links of 11 and of 125 Mbps, polled every five
+minutes, give the same file. So a `counter32` that wraps, and gains over 2^28 in some poll, is used only if `max_rate` x `interval` is below 2^32,
+or if the interface's 64-bit counter agrees. It is never used if that or the packet counter shows further wraps. A faster link needs 64-bit counters.
+
+### Refusals
+
+If the rows have two readings, the command stops and prints the line to add for each:
+
+| Input | Key |
+|---|---|
+| The values of a column that is not an id share slots, or take turns with a period of less than a day | `columns` |
+| The values of a column follow each other in runs of 24 rows or more, and none returns. For numbers, the runs have one length, or another column jumps between them. Names like `status`, `version` or `speed` are exempt, and so is one label beside empty cells | `columns` |
+| A second id has values that hold for a while and return, and no slot repeats without it | `columns` |
+| Several files have different values for one id in the same period | `file_id` |
+| Rows collide: 20 of 48 consecutive ones share a time with another value, or share a slot with a very different one | `columns`, `time_column` or `duplicates` |
+| In a stream, an `attribute` such as a column of `offline` later has numbers | `columns` |
+| A `counter` often decreases, or a `gauge` only rises. Without a flow's name, it may rise rarely or at a constant rate | `columns` or `metrics` |
+| A flow is constant and there is no counter, or it rises with an interval of a day or more, as growing totals do | `columns` or `metrics` |
+| A `counter32` can hide a wrap, or a `gauge` has the values of one | `max_rate` or `columns` |
+
+The first three are checked in the sample unless `id_columns` is set, and the first, and the second for text, also in the recent rows, which a stream stores across its runs. The others about series are
+checked before each use of a series. The last three stop a command only if they hold for
+at least half of a metric's series, and no 64-bit counter replaces them. Otherwise that series is named, and is not used while it contradicts its role. A stream with other metrics also waits
+for 288 observations. A contradiction needs several observations, and more in a long series, so a stream also checks the rows that it has read ahead. If they arrive one by one, the first are used in the stored role. A stopped stream continues once you state the key. If that changes the ids, it reads its source again, and repeats no row.

@@ -68,3 +68,18 @@ feed on a new host, so the default producer is refused too.
 
 `--steps` briefly had a read log, only to excuse a last batch that release 0.1 had built differently. That also excused changed
 data, which shifts an own model's rows. It refuses again, as 0.1 did.
+
+## Converting a read log
+
+Releases up to `4c704af5` kept a *read log*, `PRODUCER.jsonl`, and their batches have no cursor. The first run converts that log, and sets `large_integers = "round"`, as they rounded. A fed file that is absent
+then is refused if it returns with its first rows, under any name. Keep the read log as long as you keep backups from before the upgrade.
+Only it and the state file have the positions in older files, so a feed that loses both may need `--forget-positions`.
+
+| Case | Result |
+|---|---|
+| A file has changed, or `88917a0` misread its times | Refused until you declare it |
+| A column has month names that are not English, or Indian digit groups | The releases passed it as text, so its files can count as changed. Pass `--text-column NAME` |
+| `88917a0` had read a file that is now deleted | It stored no rows, so those that awaited a batch, and the forecaster's observations from that file, are lost |
+| The read log is lost | The source is read from its start, and the job must confirm the same batches: all of a directory, and the last of a file. The forecaster skips as many batches as the job has |
+| `--steps`, after a change of the model or the batch size, and without the state directory | The feed asks for `--earlier-batches COUNTxROWS`, once for each size |
+| The old release misread the times of a file that still exists | The series are read again, without the observations of deleted files. The unsubmitted rows of a deleted file keep their misread times, since the read log lacks their text |

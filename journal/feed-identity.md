@@ -119,3 +119,37 @@ only moves the limit. Searching for the files whose ends give the cursor's diges
 ## The digests in a cursor
 
 A file's partition is 16 hex digits of its first `row_digest`, the first 12 of the XXH3-64 of its lines up to the second row, each with one comma for each inner run of the characters `,;\|."`, space, tab and byte-order mark, without the outer runs and its terminator, and seeded with that of the line before, and `.INDEX` if needed. A partition `absent-ROW_COUNT-DIGEST` stands for the first rows of a file that the migration did not find. `row_digest` is the XXH3-64 of a row, seeded with that of the row before. A row has its filled cells in the order of the names: first each number as float64, and then each text after the byte 0xFF. A decimal with up to 15 digits before its point counts as a number also in text. A series' time is the first number. A Kafka partition has its number, the next offset and the XXH3-64 of the last value. Prometheus has the partition `samples`, 2^21 times the last sample's Unix milliseconds plus its number among that time's samples, and a digest: the upper 32 bits of the XXH3-64 of its sorted labels as JSON, and the count of samples from the start of the previous hour. Its partition `late` counts the samples that were read again.
+
+## When an identity is in doubt
+
+| In doubt | Not in doubt |
+|---|---|
+| A name, or a rotated part of it, has other rows, and no file has the earlier ones | The feed had seen the deletion, a link got another target, or a rotation has moved later rows to an older part |
+| A file has the first two distinct rows of a fed file, and then other rows or fewer | It is the part that `copytruncate` left without the last rows |
+| A file has the rows of another that still exists, as `port2.csv` beside `port1.csv`, or `eth0.1.csv` beside `eth0.csv` | Its name differs only by suffixes of rotation and compression |
+| A file has the rows of one whose deletion the feed had seen | It has that file's base name, and its rows are not all equal |
+| A file has the rows of one that has disappeared since the last scan | It has that file's base name or modification time, or its inode and creation time, or that name has a new file |
+| A new part starts with two distinct rows that follow each other in its current file | The current file was rotated since the last scan |
+| A new file has no header, and another has or had one | An earlier part has the header |
+| The rows of a rotated part and of its current file are all equal, as for an idle port without timestamps | The current file is still shorter. It waits for a different row |
+
+A part belongs to the current file with its name in the nearest directory. A number before the extension, as in `10.0.0.1.csv`, is no rotation's if
+that file has parts of its own. After logrotate's `copytruncate`, a file without a header has that of its earlier part. A row that the rotation
+has cut in two is refused, so let the writer flush whole lines.
+
+Times and inodes are known only from the state file, and some file systems store no creation time.
+A file that has changed is read again up to its position, so that any edit is found. With `--follow` that takes at most 5% of the time. In between, the last 4 KiB
+before the position are compared.
+
+### Limits
+
+In each case, two situations that need different answers leave the same files.
+
+| The files | The two situations | The feed |
+|---|---|---|
+| A last line without a terminator, and no visible writer | A complete row, as spreadsheets save it, or the start of one | Without `--follow`, or in a compressed file, reads it as a row and says so |
+| Between two scans, a file is emptied or replaced, and a new one starts with all its rows | A rotation by copying, or another writer's equal rows | Continues the file, and says so. `identity = "path"` makes it new |
+| A fed name has other rows, and no file has the earlier ones | A rotation that has deleted every fed part, or an edit of every row | Stops until the file is declared |
+| A new name has some rows of a fed file, but another first row | A copy without its first rows, or data that repeats rows, which have no key | Feeds it, unless it is a rotated part that replaces that file, or appears beside it |
+| The state file is lost or old, other files make the feed infer other values for a file, and that has both a new name and other text up to its second row, apart from delimiters, quotes and decimal marks | A fed file that was saved in another notation, or other data | Feeds it |
+| The state file is lost or old, and a file was deleted | The file had further rows, or none | Cannot feed those rows. The forecaster then counts only rows after the cursor's time until it has caught up |

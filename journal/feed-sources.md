@@ -56,3 +56,17 @@ These rules describe what people write around a table, so none applies to record
 
 Deriving `--rows-per-batch` from the data's rate was rejected without a run: it cannot go below one row, and a history would be read at the speed of real time. Batches are due by the clock instead.
 They pause when the source does, since training on the same windows would hide a dead source from the alerts.
+
+## Late samples and changed topics
+
+The feed finds samples that were stored later than `delay` by counting the last one to two hours again: at its start, at each full hour, and at most once a minute.
+For the forecaster it then reads them. For a model that takes rows it cannot tell which they are, so it stops: raise `delay`, and pass `--continue-file samples` to continue without them.
+Prometheus refuses a sample that is over an hour older than its newest. If you backfill such samples or set `out_of_order_time_window`, they are fed only within `delay`.
+
+| Situation | Result |
+|---|---|
+| A record is malformed | An error with its partition and offset. With `on_invalid = "skip"`, the offset is in `PRODUCER.rejected.csv` |
+| A record has a new field | Like a file with a further column. If the fields give no valid schema, the record is malformed. State `layouts` if such a record is among the first 250,000, which are the sample |
+| `build_batch` raises for valid rows | The feed stops there, until an update of the model accepts them |
+| Retention has deleted unread records after a position | Refused. `--continue-file PARTITION` continues without them |
+| A partition ends before its position, or has another record there | Refused, since the topic was replaced or truncated. A new `--producer` reads it from its start |

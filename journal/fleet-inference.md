@@ -119,3 +119,26 @@ the cut is at the row with the first one's phase. The feed omits the newest rows
 last hour, so it uses them, as a whole read does.
 
 Staleness is by the wall clock. Comparing with the source's newest row would call every series current after the source itself has stopped.
+
+## Sessions and their faults
+
+1. The client opens a *session* on every holder, or on two of each stage for each batch. The holder builds its stage in a second executor
+   process, at a low priority: it gets the idle CPU time, and 14% of a core that training uses.
+2. The client pins one step on those holders. Each process copies the weights, and its pin ends. So each needs memory for one more copy of the
+   weights, without the optimizer state, and half as much again with int8. It also retains the activations of about five batches.
+3. The client directs each batch to the two least busy servers of the next stage, which fetch the activations from the previous one.
+   Their result counts if the digests of their inputs and outputs agree, as in a training step. A job with shards and `computations_per_shard = 1`
+   uses one server, unchecked. Only the batches, the digests and the results cross the client's link.
+
+| If | Then |
+|---|---|
+| A holder or its process crashes, leaves or is cut off | The stage's other sessions take its batches, at the same step |
+| A holder needs three times its stage's usual time for a batch, and at least 3 s | Another holder runs the batch too, and the first two results count |
+| Two results differ | A third server decides, and the outvoted one gets no further batch. The model's output must not depend on earlier batches |
+| A stage has too few sessions left, or none that agree | Everything starts again at the current step, up to six times |
+| The job is updated before the weights are copied | Likewise. If `batches` is a function, each attempt calls it with the manifest that it runs |
+| The model raises an exception | The call fails with its traceback |
+| One call takes longer than the timeout | Its process is killed, and the call fails. `--every` continues |
+| Another client has the holders of a stage | This one waits, for up to the timeout |
+| The client is killed, or cannot tell a holder that it is done | That holder ends the process after 30 s |
+| Training leaves no idle CPU time | It slows down by about that share while the passes run |

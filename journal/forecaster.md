@@ -65,3 +65,17 @@ The host was overloaded during all of these runs, which explains their order. A 
 
 The dense 15 MB stage took 22 to 32 ms with 16 microbatches, and 16 ms with 8. In 190 steps on Milan, the
 24-stage model's loss fell to 0.35, against 0.44 for the last value on the same batches.
+
+## Scoring and sized jobs
+
+| Column | Content |
+|---|---|
+| `model` | The MAE of the forecast's `value` |
+| `last value`, `day before`, `week before` | That of the naive forecasts. A day or a week is scored if the data has it, and if it is no shorter than the horizon. The reported improvement is over the better of the first two |
+| `linear` | That of one ridge regression for all series, fitted on 8,192 windows before the split. It sees the model's history, up to 2,048 values, and no covariates |
+| `pinball` | With `quantiles`: the mean pinball loss over them, in the same unit |
+| `coverage` | With two or more: the share of the values from the lowest to the highest. The share up to each one follows the table |
+
+A sized job uses dense blocks and 8 microbatches, or 16 above 32 stages. If a dense block's products would take
+more than a quarter of the step period on one core, it uses expert blocks, and trains every expert in every step.
+A stage of 1.5 GB at a period of 2 s thus has 264 experts. The [journal](measurements-components.md#sized-jobs) lists other sizes.

@@ -34,7 +34,7 @@ table. With more than seven shards, rotations repeat among pieces, but never bet
 ## Speed
 
 The kernels are written once, on the compiler's vector types. Reductions fold a block in halves, so 4, 8 and 16 lanes give
-the same bits. `docs/approximations.md` has the times: encoding takes 2 to 3 times as long as reading the gradient, so it
+the same bits. [The measurements](measurements-components.md#gradient-codec) have the times: encoding takes 2 to 3 times as long as reading the gradient, so it
 misses the memory roofline by 12 to 20 ms a step. Attempts to close that, in ns a block from the cache (2 bits, AVX-512, a
 busy host, runs within about 10% of each other unless a range is given):
 

@@ -86,3 +86,49 @@ The last five rows ran on four CPUs that other processes also used, the second f
 ## Not tried
 
 CPUs with only 256-bit VNNI, or with AMX, use the AVX2 or the AVX-512 kernel.
+
+## The method
+
+Values that share a scale are rounded to the nearest of 255 levels, of which the highest is their largest absolute value.
+Each block of 1,024 terms is summed as integers, and the blocks are added in float32, so no sum overflows.
+
+| Operand | Shares a scale |
+|---|---|
+| Weight | One output feature's row. Both passes use the same integers |
+| Input, in the forward pass | Up to 1,024 features of one token |
+| Output gradient, in the backward pass | Up to 1,024 features of one token, each multiplied by its weight row's scale |
+| Input and output gradient, for the weight gradient | Up to 1,024 tokens of one feature |
+
+For the weight gradient, output gradients are dithered by a hash of their bits, which keeps the sum of many small ones.
+In the passes, a token has *outliers* if the integers of one of its groups have a mean magnitude below 4. Its rounding errors are then
+quantized and multiplied too, which doubles that token's arithmetic and gives it about 16 bits. A language model's output layer
+[needs that](int8-outliers.md). The built-in forecaster always uses one product. Weights stay at 8 bits, so compare the loss with float32.
+A NaN or an infinity makes every output that uses its scale NaN, and the update is skipped as in float32.
+
+int8 applies to every product of activations with a two-dimensional parameter or its transpose, whichever module or function
+computes it: `nn.Linear`, self-attention in `nn.MultiheadAttention`, GPT-2's `Conv1D`, `functional.linear`, `addmm`, `matmul` and `@`.
+The parameter may be frozen. `livestage check` prints the share of the arithmetic that runs in int8. These stay float32:
+
+- Layers with fewer than 32 inputs or outputs, parametrized layers, and layers whose parameters have gradient hooks.
+- A subclass of `nn.Linear` that does not override `forward`. Use one to exempt a sensitive layer.
+- Convolutions, batched products, `einsum`, and products with a slice of a parameter or with the parameter on the left.
+- Backward passes that the forward pass starts, such as a gradient penalty's.
+
+int8 steps also run these float32 operators faster than PyTorch does, and round them differently:
+
+- GELU on a contiguous input, and `nn.RMSNorm`.
+- `NewGELUActivation`, `LlamaRMSNorm`, `LlamaMLP` and Llama's rotary embedding in `transformers`. Any module whose `forward` has the same instructions
+  as one of the first three counts, as those of Qwen and Mistral do.
+- `scaled_dot_product_attention` without `attn_mask` or dropout, on up to 2,048 queries and as many keys, with a head width that is a
+  multiple of 16 up to 128. It may be causal, and may have grouped heads.
+- Arithmetic, copies, `cat`, sums, softmax and layer normalization, unless they are in place. They are split into four parts, whatever the core count.
+- Dropout. A mask takes one number from the generator, so it differs from a float32 step's.
+- The built-in forecaster's dense block, whose passes are one native call each. A subclass of the forecaster runs
+  the block's operators one by one.
+
+In the dense block's passes and in the weight gradients of a sharded step, no thread waits for one that has lost its CPU to another
+process or to the hypervisor. It repeats that thread's task instead. The journal has the measurements of [that](stolen-cores.md),
+of [a holder's whole step](holder-roofline.md) and of [other models](user-model-speed.md).
+
+The update quantizes each weight into a cache outside the state, which takes 2 bytes per weight. A weight that model code
+writes during the passes is quantized again at each use.

@@ -28,3 +28,25 @@ on in new jobs, and absent in released ones.
 **What remains.** A step of these networks costs 4 to 8 ms more than its passes: AdamW, the copies of a 0.8 MB batch, the joined
 outputs, the guards and four microbatches' dispatch. That leaves the two smallest networks at 2.4 and 3 times stock.
 The depthwise kernel also converts its operands to channels-last and back, and PyTorch's elementwise kernels use AVX2 where stock uses AVX-512.
+
+## Against stock PyTorch
+
+`python -m benchmarks.layers --rounds 5` times small networks on 32 rows of 96 x 64 values, on one core of a busy AMD EPYC host.
+A step includes AdamW. livestage's has one stage and four microbatches, and excludes the network and the commit.
+
+| Milliseconds | Passes, stock PyTorch | Passes, profile | Step, stock PyTorch | Step, livestage |
+|---|---|---|---|---|
+| Linear and GELU | 7.1 | 5.7 | 7.7 | 10.9 |
+| Layer normalization and SiLU | 2.4 | 3.9 | 3.2 | 7.8 |
+| Transformer layer | 28 | 17 | 29 | 24 |
+| LSTM | 46 | 38 | 41 | 46 |
+| GRU | 94 | 35 | 86 | 44 |
+| Conv1d | 16 | 17 | 18 | 23 |
+| Dilated Conv1d | 10 | 11 | 12 | 16 |
+| Conv2d | 26 | 30 | 28 | 37 |
+| Depthwise Conv2d | 3.0 | 6.5 | 4.0 | 12 |
+
+float32 convolutions in one or two dimensions run natively. They have the bits of PyTorch's own kernels, except that a bias's
+gradient can round differently. With `fused_recurrence`,
+the time loops of `nn.LSTM` and `nn.GRU` are native too. Transposed and channels-last convolutions, packed sequences, `proj_size` and
+cells such as `nn.LSTMCell` use PyTorch's slower kernels.

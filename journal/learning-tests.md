@@ -4,7 +4,7 @@
 
 int8 products, few-bit gradients and 16-bit boundaries may together cost 1% of validation loss. Logs replay bit for bit, so
 their rounding cannot change after a release. The only evidence was a simulation with 150,000 parameters.
-`benchmarks/learning` trains 22 million with the product's executor. `docs/approximations.md` has the final table.
+`benchmarks/learning` trains 22 million with the product's executor. [Results](#results) has the final tables.
 
 ## Making the test able to fail
 
@@ -48,3 +48,45 @@ find it, and leaves other heavy-tailed gradients biased. The dither needs neithe
 
 Longer runs, wider models, large vocabularies, and optimizers other than AdamW. The input gradient still rounds to nearest,
 over up to 1,024 classes of a token. That cost nothing with 256 classes, and is the first place to look if a large vocabulary does.
+
+## Results
+
+Each run trains a transformer of 22 million parameters in 7 stages, for 400 steps of 512 tokens, with the workers' executor.
+It has the weights, batches and learning rate of its float32 run. That rate was the best tried for float32.
+
+- *Text* predicts the next byte of Python 3.11's standard library, and sees no row twice.
+- *Traffic* is the forecaster on CESNET's hourly bytes, validated on the last 20% of each series.
+
+`python -m benchmarks.learning --data cesnet-hourly --value-column n_bytes --results learning.jsonl`
+
+Cells are the change from float32: the mean of three seeds, and the worst seed. The command fails above a mean of 1%.
+The runs are from commits up to `759c25f`.
+
+| Setting | Text | Traffic |
+|---|---|---|
+| Loss in float32 | 1.8221 | 0.9529 |
+| int8 | -0.05% (+0.04%) | +0.01% (+0.01%) |
+| 16-bit boundaries | +0.02% (+0.03%) | -0.02% (+0.02%) |
+| 4 shards, 8 bits | -0.01%, one seed | Not run |
+| 4 shards, 4 bits | -0.10%, one seed | Not run |
+| 4 shards, 2 bits | +0.08%, two seeds | Not run |
+| All three, with 4 bits | -0.04% (+0.15%) | +0.03% (+0.06%) |
+| All three, with 2 bits | +0.14% (+0.18%) | +0.14% (+0.27%) |
+| The same with 8-bit boundaries | +0.13% (+0.18%) | +0.13% (+0.26%) |
+| float32 on half of each batch | +10.48%, one seed | +0.79%, one seed |
+
+The last row shows each task's sensitivity: on traffic, even half the data costs less than 1%, so text is the stricter test.
+At 1,024 tokens a step, the most that share an int8 scale, int8 cost 0.29% on text (one seed).
+
+### With `update_delay`
+
+The runs below are like those above, with int8, four shards, 2-bit gradients and 8-bit boundaries. At equal
+wall time, the job without the delay gets 73% of the steps, which is the ratio of a model of the reference job's pipeline.
+
+`python -m benchmarks.learning --data cesnet-hourly --value-column n_bytes --results learning.jsonl --baseline all-2-boundary-8 --variants delay no-delay-equal-time`
+
+| Setting | Text | Traffic |
+|---|---|---|
+| Loss without the delay | 1.8237 | 0.9542 |
+| With the delay, at equal tokens | +0.57% (+0.79%) | -0.03% (+0.00%) |
+| Without it, at equal wall time | +5.83% (+6.14%) | +0.58% (+0.63%) |

@@ -24,3 +24,17 @@ Waiting for such a scan instead would also stop the scoring of the pending forec
 
 The unit is that of the training loss, so that the curve shares its chart. `evaluate` divides by the deviation of the training part, which a stream lacks.
 **Not measured:** a result's time with 50,000 series. It builds every series twice.
+
+## What is scored
+
+A series gets a forecast each time it has advanced by an eighth of the horizon, and a value is scored against all that cover it. The result has their newest step.
+
+| Metric | Meaning, in the unit of the loss |
+|---|---|
+| `mae`, which is also the result's `loss` | Of the model's forecasts |
+| `seasonal_mae` | Of the last day before the forecast, repeated. Daily values repeat the last week. A series that is shorter than that, or has no dates, repeats its last value |
+| `relative_mae` | `mae` / `seasonal_mae`. Below 1, the model is better |
+| `last_value_mae`, `pinball`, `coverage` | As without `--follow`, but with widened quantiles |
+
+Pending forecasts are in memory, so after a restart the first horizon has only near targets. A value counts as new if this command could not read it when the forecast
+ended. So give it the feed's URL, with the same `delay`. While it cannot read the source, or one of its files, it discards its new forecasts and says so.

@@ -5,7 +5,7 @@ These are the complete tables, with the runs of older commits. [The manual](../d
 A step's *stall* is its service time minus the median of ten undisturbed steps; [Scenarios](../docs/scenarios.md)
 defines it. All machines are AMD EPYC virtual machines on shared hosts. [Migration](measurements-migration.md)
 compares copy strategies and holder counts, and gives disk writes. [Other systems](measurements-steps.md) has step
-times and fleet changes against PyTorch's pipeline, torchrun and torchft. [Numerics](../docs/numerics.md) has matrix multiply.
+times and fleet changes against PyTorch's pipeline, torchrun and torchft. [Components](measurements-components.md#matrix-products) has matrix multiply.
 
 ## The reference job
 

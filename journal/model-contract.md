@@ -120,3 +120,93 @@ It compared ordinary models with a plain PyTorch loop, on batches of varying siz
 | Only the user's frames combine rows | A time-major `nn.TransformerEncoderLayer` in an `nn.Sequential` has no such frame | The outermost PyTorch layer is responsible |
 | An input with a gradient and the row count first has rows | A position embedding halted a step whose length equalled that count. After a frozen stage, no input has a gradient | No stage follows its inputs: see "Rows" |
 | Comparing references is cheap | With a stored tokenizer, a tiny GPT's step took 1,041 ms of CPU time instead of 79, in one run | Over 1,024 items are not compared for each layer: 314 ms |
+
+## The rules in detail
+
+| Model code may | What happens |
+|---|---|
+| Draw from PyTorch's, NumPy's or Python's generators | Default, global and unseeded ones are seeded from the job's seed, the step, the stage and the microbatch |
+| Use `torch.compile` or TorchScript | The code runs operator by operator |
+| Allocate with `empty`, `empty_like`, `new_empty` or `new` | The elements are 0. While the model is built, that holds for NumPy's arrays and for tensors up to 1 MiB |
+| Register gradient hooks on parameters in the build | Each runs once a step, on the whole gradient |
+| Return tensors that share memory | They share it in the next stage |
+| Edit, replace or add tensors of the batch | They travel with the activations to `compute_loss` |
+| Set a global flag, such as the default dtype, before the first step | It applies to every step; from `build_stage`, only to that stage |
+| Set the thread count, oneDNN, NNPACK or denormal flushing | The call is ignored |
+
+### Rule 1: state
+
+The state is the parameters, their `requires_grad`, the persistent buffers, the optimizer and the scheduler. Everything else that the model, its
+modules and the globals of its package reach must keep its built value. An object whose changes cannot be observed, such as an iterator or a
+`ContextVar`, is refused. There are three exceptions:
+
+- **An attribute that a pass assigns before it reads it** needs no declaration, such as `self.attention = weights`, or `self.encoder.eval()` in
+  `forward`. It must belong to a module or to the model. The value lasts for one microbatch in one stage, and any other read breaks the rule.
+  With one microbatch it also reaches `compute_loss` from the last stage. With shards, an optimizer or a scheduler may assign none.
+- **`scratch_attributes`** names attributes, non-persistent buffers, closure variables, global variables and memoized functions. They are neither
+  compared nor stored. Each step starts from an attribute's built value, while a global variable keeps its value in each process.
+  A value that `compute_loss` uses is no cache, such as a feature that a hook collects: from the last stage it costs the microbatches, and from another it is refused.
+- **Modules of `transformers`** may write their own attributes, as dynamic RoPE does. Those are stored.
+
+### Rule 2: boundary
+
+A later stage gets only what a layer returns. In a `ModuleModel`, it also gets the layer's writes to tensors and NumPy arrays among its
+arguments, and an exception of a module-level class with numbers and strings. A layer may change no other argument or closure, and no tensor from `torch.from_numpy`.
+
+Each stage has its own copy of the model object. So no stage may read an attribute or a buffer that another one writes, or use another stage's parameter.
+Among layers from `build_stage`, all instances of one of your classes count as one object for that.
+Outside a `ModuleModel`, a module that `build_stage` stores on the model is only one stage's part. With several stages, `compute_loss` may
+therefore use none of its parameters, unless the last layer returns them, and its layers may assign no attribute.
+
+### Rule 4: update
+
+A class of `torch.optim` without hooks treats each parameter alone, and runs unobserved. Any other optimizer, a hook, and a scheduler
+that can reach the optimizer run for the whole model in every stage. The other stages' parameters, gradients and optimizer tensors are meta
+tensors, and their step counts are the real ones. So counts, positions and random draws are those of one unsplit model, and code may combine the tensors of a layer.
+That takes time for each parameter of the other stages; [the journal](contract-upgrade.md) has a measurement.
+
+| The update | Result |
+|---|---|
+| Writes a value that depends on another stage into a real tensor, as a global clip or global pruning does | Halts. Use `max_gradient_norm`, or prune each layer by itself |
+| Reads a parameter's values into Python, as `.item()`, `if norm > 0` or a Boolean index do | Halts, since some stage has that parameter on the meta device |
+| Has a `zero_grad` that leaves a gradient | Halts. No gradient is part of the state. For a wrapper without that method, the optimizers that its step has run must clear them all |
+| Runs with a `learning-rate` scale | Needs a `torch.optim` class without hooks, because a weight constraint would be scaled too. Change other rates with `update` |
+
+With `is_update_stage_local = True`, each stage has an optimizer of its own, as LAMB with `.item()` needs. `module.parameters()` and the like then list only that
+stage, and neither this rule's first two rows nor rule 5 apply. The declaration is trusted: a global norm would be each stage's own.
+
+An optimizer's attributes, closures and added groups are part of the state. Key its `state` by parameter, string or index, and keep in it only
+numbers, strings, tensors, and plain lists, tuples and dicts. Another stage's parameter counts as having a gradient if it requires one.
+
+`nn.Linear` layers and an unmodified `Adam` or `AdamW` on float32 take the fastest path, unless a scheduler of your own can reach
+the optimizer or the weights, or other code reads its state. On that path, build every parameter that will be trained with `requires_grad=True`.
+
+### Rule 5: schedule
+
+Every stage, also a frozen one, has the same parameter groups and the same scheduler. Each step compares a digest of the groups' values, the scheduler's
+state and the optimizer's counters between adjacent stages, and halts if they differ. In the first step of a revision, all stages
+adopt one schedule instead, so `livestage update` ends that halt.
+
+### Rule 6: rows
+
+Combined rows are found from shapes alone: the whole model runs without its weights, on a prime number of rows that divides no other size. A statistic that
+reaches no row and no stage's output, such as a logged mean, does not count. `check` runs that audit, and so does a holder of the first stage for each new shape of a microbatch.
+That delays the step, by up to a second with 30 layers and by several in a new holder, so pad varying lengths to a few values.
+Every step repeats the other tests. A step halts if the audit finds combined rows, misses code that the microbatch runs, or fails. `livestage update` with `microbatch_count = 1` then continues the job.
+
+Also define `compute_loss_weight` if a whole batch's output is too large to keep. `compute_loss` then gets one
+microbatch at a time, and the step's loss is the mean with these weights. For a loss that ignores padding,
+return `(batch["labels"] != -100).sum()`. To verify the weights, each microbatch calls `compute_loss` twice more, with its output suppressed.
+
+### Clocks and other values of the host
+
+Model code may log `time`, `datetime`, process ids, the host name, `os.urandom`, `secrets` and `uuid`. A step whose
+result depends on one is refused, with the call and its line.
+
+| The value | Cost |
+|---|---|
+| Is a timestamp of `logging`, `loguru` or `structlog`, or goes through local or global variables to `print`, a logger or a file | None |
+| Goes anywhere else, such as to an attribute or to another function | The stage repeats the step with substitute values, and compares the bits. `check` says so |
+
+A repetition prints and logs nothing, but writes the model's own files again. Replay gets only substitutes, as does
+the model while it is imported and built. `time.time() - start_time` is still the true duration.

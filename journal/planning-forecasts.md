@@ -73,3 +73,16 @@ The rows alone do not say which is newer, so the order of reading decides. A fil
 
 The same test found that a plan of more than 16,384 slots, such as a year of 15-minute slots, evicted its own past in a stream, which left the targets without a loss.
 Future values now do not count toward the retention. And after an update to another known column, a running feed submitted batches with a loss of 0. It now stops.
+
+## Final scores on Milan
+
+Milan, 24 hours ahead, after 2,000 steps on a cluster. The scored 20% is the Christmas season, whose traffic is 30% to 61%
+lower. The job of [the manual](../docs/planning.md) is used without `known_columns`, and with the six holidays from 2013-11-01 to 2014-01-01: 1 November, 7, 8, 25 and 26 December,
+and 1 January. The options were chosen on a validation part. The backtest was added after a first score on this part, so its coverage is not out of sample.
+
+| | MAE | Pinball loss | Coverage of the 80% interval |
+|---|---|---|---|
+| Quantiles and calendar, seeds 0, 1, 2 | 0.223, 0.226, 0.225 | 0.077, 0.079, 0.078 | 74.8%, 75.7%, 75.6% |
+| The same with `backtest_count = 0` | The same | 0.088, 0.089, 0.089 | 38%, 39%, 39% |
+| Neither, seed 0 | 0.240 | | |
+| Day before, linear, week before | 0.252, 0.263, 0.522 | | |

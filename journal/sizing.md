@@ -61,3 +61,15 @@ sampled every 0.5 to 1 s, in one run each. The 5.6 GB case above was not run.
 | The forecaster as written: 2 stages, 1,024 rows, `"auto"`, int8 | 4 | 3.9 | 3.9 | 3.02 |
 
 The first estimate counted tied weights at one boundary, and a middle stage has two. In the second run, the peak still rose until step 4.
+
+## What `check` assumes
+
+A step waits for its slowest
+holder, so the estimates add 15% to the compute time for each doubling of the holders, as measured on shared virtual machines.
+
+A holder's peak memory is measured on the example batch, so give that the largest shapes that you will feed. It includes three
+copies of the stage's state. Its peak disk use is two checkpoints and the step records that it keeps while a learner catches up.
+
+Each distinct block is timed once: a `ModuleModel`'s blocks are the entries of its `nn.ModuleList`s, and another model's are the stages of its finest split.
+A recommendation adds a shard or an approximation, or doubles the stages, only if that gains 5%. It keeps a `microbatch_count` that affects a
+buffer. It prefers five holders a stage and 1.6 GB of state at most, unless the job's own split is faster. It predicts speed only: test what quantization and a larger batch do to your model's loss.

@@ -16,7 +16,7 @@ A trial with a text model of 150,000 parameters chose the rule, as the mean of t
 | The previous weights plus their last update | 1.585 |
 | **The previous weights after a second optimizer step with the same gradient** | **1.574** |
 
-`docs/approximations.md` has the repetition with 22 million parameters and the product's executor. The learning rate there is the best one
+[Learning tests](learning-tests.md#results) has the repetition with 22 million parameters and the product's executor. The learning rate there is the best one
 without the delay, and was not tuned again. Turned on by an update at step 150 of 400, the delay gave no spike on text: the training loss was
 at most 1.2 and 1.6% above that of the same batch without it, and the validation loss rose by 0.07 and 0.14% (two seeds). Longer runs and wider
 models were not measured.
@@ -95,3 +95,22 @@ Two more losses showed only on 40 separate machines:
 
 What remains: at its least time, the single call moves 46 GB/s, so only fewer bytes would help, and 24 of the 29 are the float32 weights and moments.
 The early update is 6 to 20 ms above that, and Python adds 11 ms.
+
+## Special steps and costs
+
+| Event | The passes then read |
+|---|---|
+| A new job, a successor or an update | The first weights, in the first two steps |
+| A step without an update: skipped, not finite or a spike | Its unchanged weights, two steps later. Its state digest is new |
+| A rollback, a restart, a copy or a replay | The predictions that the state has |
+
+With int8 products, the predictions of int8 layers are stored rounded. Model code that reads such a weight in another way, such as an
+embedding that is tied to it, gets the rounded values. The weights of other int8 products, such as GPT-2's `Conv1D`, are stored in float32.
+
+| Cost, for a stage of 83 million parameters | Without | With int8 | With float32 |
+|---|---|---|---|
+| State, and so each copy, checkpoint and full-state export | 0.99 GB | 1.16 GB | 1.65 GB |
+| Executor's memory, without activations | 3.6 GB | 4.3 GB | Not measured |
+
+Each open shard has its own activations and its own build of the stage. A worker builds two with the stage. For a model other than the
+forecaster, a third open shard waits for `build_stage`, once. An update that turns the delay on does not raise the manifest's `state_bytes`.
