@@ -1,7 +1,7 @@
 """A real Prometheus, whose samples `promtool` has imported."""
 
-import contextlib
 import json
+import shutil
 import time
 from datetime import UTC, datetime
 
@@ -10,7 +10,8 @@ import pytest
 import urllib3
 
 from livestage.feed.locations import parse_location
-from livestage.feed.records import prometheus
+from livestage.feed.records import prometheus, sample_counts
+from livestage.feed.records.sample_counts import HOUR_MS, MAX_RANGE_COUNT, SampleCounts
 from livestage.feed.source import SourceChangedError
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
@@ -135,17 +136,66 @@ def test_sample_that_is_stored_later_than_delay_is_fed_or_reported(server, tmp_p
     assert values == [list(range(80)), list(range(100, 180))] and batcher.get_cursor().row_count == 160
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the last two hours are counted again")
-def test_sample_that_is_backfilled_hours_later_is_fed_or_reported(server):
+def test_sample_that_is_backfilled_hours_later_is_fed_or_reported(server, tmp_path):
     store_samples(server, "backfilled", {0: range(1, 130)})
     feed_url(url := create_url(server, "backfilled"), cluster := FakeCluster(), rows_per_batch=1)
+    feed_url(url, series_cluster := FakeCluster(), tmp_path, job=JOB)
     store_samples(server, "backfilled", {0: [0]})
-    with contextlib.suppress(SourceChangedError):
+    with pytest.raises(SourceChangedError, match="1 more samples"):
         feed_url(url, cluster, rows_per_batch=1)
-        assert 0 in cluster.list_values()
+    batcher, _ = feed_source(parse_location(url), series_cluster, tmp_path, job=JOB)
+    assert [list(series.values) for series in batcher.dataset.iterate_series("backfilled")] == [[*range(130)]]
+    assert batcher.get_cursor().row_count == 130
 
 
-def test_running_reader_counts_an_hour_again_before_it_leaves_the_count(server):
+@pytest.mark.parametrize("has_state_file", [False, True])
+def test_retention_neither_hides_a_backfilled_sample_nor_is_taken_for_one(
+    tmp_path, monkeypatch, has_state_file
+):
+    """Two metrics have equal labels, and samples on both sides of each full hour."""
+    monkeypatch.setattr(sample_counts, "MAX_RANGE_COUNT", 7)
+    monkeypatch.setattr(prometheus, "MAX_COUNTED_SAMPLES", 6)
+    first_s, cluster = START_TIME - START_TIME % 7200 - 12 * 3600, FakeCluster(0.05)
+    times = [first_s + 3600 * hour + offset_s for hour in range(12) for offset_s in (0, 3599.999)]
+    lines = [f"{name} {2 * i + j} {t:.3f}\n" for j, name in enumerate("ab") for i, t in enumerate(times)]
+    with run_prometheus(tmp_path, "".join(lines) + "# EOF\n") as server:
+
+        def feed_hours(hour_count, **options):
+            start = datetime.fromtimestamp(first_s - 0.5, UTC).isoformat()
+            delay_s = time.time() - first_s - 3600 * hour_count + 1800
+            url = f'{server.url}?query={{__name__=~"a|b"}}&start={start}&delay={delay_s}'
+            feed_through_crashes(url, cluster, tmp_path if has_state_file else None, **options)
+
+        def delete_oldest_block(added_lines):
+            server.kill_process()
+            paths = (tmp_path / "data").glob("*/meta.json")
+            shutil.rmtree(min(paths, key=lambda path: json.loads(path.read_text())["minTime"]).parent)
+            if added_lines:
+                import_samples(tmp_path, added_lines + "# EOF\n")
+            server.start_process()
+
+        feed_hours(9, rows_per_batch=1)
+        delete_oldest_block("")
+        feed_hours(10, rows_per_batch=1)
+        delete_oldest_block(f"b 100 {first_s + 6 * 3600 + 5}\n")
+        with pytest.raises(SourceChangedError, match="has 1 more samples"):
+            feed_hours(11)
+        feed_hours(11, rows_per_batch=1, continued_files=["samples"])
+        feed_hours(13, rows_per_batch=1)
+    assert cluster.list_values() == list(range(48))
+
+
+def test_counts_of_a_year_are_exact_and_have_a_bounded_size():
+    counts = SampleCounts({(first_ms := 1000 * START_TIME + 5): 0})
+    for hour in range(8760):
+        counts.add_samples(first_ms + hour * HOUR_MS, 10**7)
+    hours = np.diff(np.array(list(counts.counts)) // HOUR_MS)
+    assert list(counts.counts.values()) == [*(10**7 * hours), 10**7] and len(counts.encode()) < 1024
+    assert hours.max() <= 2 * 8760 / MAX_RANGE_COUNT and list(hours[-2:]) == [1, 1]
+    assert SampleCounts.decode(counts.encode(), 10**7).counts == counts.counts
+
+
+def test_running_reader_finds_a_sample_that_is_stored_behind_it(server):
     store_samples(server, "running", {0: range(10, 130)})
     gaps, is_stored = [], False
     url = parse_location(create_url(server, "running"))

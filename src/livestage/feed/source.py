@@ -38,6 +38,8 @@ class Position(NamedTuple):
     """Lets the source verify the rows before the point. It has 64 bits, and is 0 if rows never change."""
     name: str = ""
     """The `Rows.source_name` under which the partition was last read."""
+    summary: str = ""
+    """What else the source needs to verify the rows before the point. It must fit in a cursor."""
 
 
 @dataclass(frozen=True)
@@ -52,6 +54,7 @@ class Chunk:
     offsets: NDArray[np.int64]
     digests: NDArray[np.uint64]
     """With `offsets`, the position after each row."""
+    summary: str = ""
 
     def __len__(self) -> int:
         return len(self.rows)
@@ -60,7 +63,9 @@ class Chunk:
         """Return the position after the first `row_count` rows, by default after all."""
         if (index := (len(self) if row_count is None else row_count) - 1) < 0:
             return self.start
-        return Position(int(self.offsets[index]), int(self.digests[index]), self.rows.source_name)
+        return Position(
+            int(self.offsets[index]), int(self.digests[index]), self.rows.source_name, self.summary
+        )
 
     def count_rows_before(self, position: Position) -> int | None:
         """Return `None` if `position` is not in this chunk or at one of its ends."""
@@ -69,7 +74,8 @@ class Chunk:
 
     def slice_rows(self, start: int, stop: int | None = None) -> "Chunk":
         part, position = slice(start, stop), self.get_position(min(start, len(self)))
-        return Chunk(self.partition, position, self.rows[part], self.offsets[part], self.digests[part])
+        offsets, digests = self.offsets[part], self.digests[part]
+        return Chunk(self.partition, position, self.rows[part], offsets, digests, self.summary)
 
 
 def create_empty_chunk(partition: str, start: Position) -> Chunk:

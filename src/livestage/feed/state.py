@@ -65,6 +65,7 @@ class _StoredChunk(Struct, frozen=True):
     table: bytes
     """An Arrow stream. A column with a name in `_ARRAY_NAMES` is that array, and `#NAME` has units."""
     fields: dict[str, Any]
+    summary: str = ""
 
 
 _ARRAY_NAMES = ("=offsets", "=digests", "=line_numbers", "=times")
@@ -250,7 +251,7 @@ def _encode_chunk(chunk: Chunk) -> _StoredChunk:
     with pa.ipc.new_stream(sink := pa.BufferOutputStream(), table.schema) as writer:
         writer.write_table(table)
     fields = {name: getattr(rows, name) for name in ("source_name", "stem", "has_dates", "is_time_table")}
-    return _StoredChunk(chunk.partition, chunk.start, sink.getvalue().to_pybytes(), fields)
+    return _StoredChunk(chunk.partition, chunk.start, sink.getvalue().to_pybytes(), fields, chunk.summary)
 
 
 def _decode_chunk(stored: _StoredChunk) -> Chunk:
@@ -260,4 +261,4 @@ def _decode_chunk(stored: _StoredChunk) -> Chunk:
     units = {name[1:]: array for name, array in arrays.items() if name.startswith("#")}
     rows = Rows("", line_numbers, table.drop_columns(list(arrays)), arrays.get("=times"))
     rows = replace(rows, units=units, **stored.fields)
-    return Chunk(stored.partition, stored.start, rows, offsets, digests)
+    return Chunk(stored.partition, stored.start, rows, offsets, digests, stored.summary)

@@ -310,7 +310,7 @@ class Identifier:
         return is_decided and self._has_rows(probe, partition)
 
     def _fits_name(self, name: str, probe: Probe, partition: str) -> bool:
-        offset, _, last_name = self._positions[partition]
+        offset, _, last_name, _ = self._positions[partition]
         earlier_names, holders = self._earlier_names.get(partition, []), self._holders.get(partition, [name])
         if self._rules.is_name_required:
             own_name = earlier_names[0] if len(earlier_names) == 1 else last_name
@@ -375,7 +375,7 @@ class Identifier:
         )
 
     def _describe_rows(self, partition: str) -> str:
-        row_count, _, name = self._positions[partition]
+        row_count, _, name, _ = self._positions[partition]
         return f"the {row_count} rows that were read from {name}"
 
 

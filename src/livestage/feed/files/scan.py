@@ -157,7 +157,7 @@ class Scan:
         self._headers[name] = record.header if record else None
         is_declared = name in self._history.declarations.new_files
         if record and record.end and record.signature == file.signature and not is_declared:
-            offset, digest, _ = self._positions.get(record.partition, Position())
+            offset, digest = self._positions.get(record.partition, Position())[:2]
             if record.end.offset < offset or record.end[:2] == (offset, digest):
                 self._identifier.add_holder(name, record.partition)
                 self._unchanged_names.add(name)

@@ -2,9 +2,9 @@
 
 The samples are ordered by time and then by labels. An offset has the time, and the index within that time.
 
-The API cannot list samples by their arrival, so a late one is found by counting. A position's digest has the
-number of samples from the start of the hour before its own. That covers every late sample, since Prometheus
-by default accepts none that is over an hour older than its newest.
+The API cannot list samples by their arrival, so a late one is found by counting. A position has the number of
+samples that were read in each range of time: that of the last range in its digest, and the others in its
+summary. The server counts them again. Each range has its own count, since retention lowers the oldest ones.
 """
 
 import itertools
@@ -12,7 +12,6 @@ import math
 import os
 import re
 import time
-from collections import Counter
 from collections.abc import Callable, Generator, Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 from typing import Any, NamedTuple
@@ -23,6 +22,7 @@ import xxhash
 
 from livestage.feed.locations import SourceUrl
 from livestage.feed.records.record_source import Entry, RecordBlock, SourceUnavailableError
+from livestage.feed.records.sample_counts import HOUR_MS, SampleCounts
 from livestage.feed.source import Lag, Position
 from livestage.protocol.errors import InvalidInputError
 
@@ -35,7 +35,6 @@ DEFAULT_DELAY_S = 60.0
 DEFAULT_HISTORY_MS = 14 * 86_400_000
 REQUEST_TIMEOUT_S = 130.0
 """Above the server's default for a query."""
-HOUR_MS = 3_600_000
 MIN_WINDOW_MS, MAX_WINDOW_MS = 1000, HOUR_MS
 WINDOW_SAMPLE_COUNT = 100_000
 """The next window is resized to have about as many."""
@@ -44,12 +43,15 @@ COUNT_MASK = (1 << 32) - 1
 """Of a digest. The other bits are those of the labels' hash."""
 MIN_COUNT_INTERVAL_S = 60.0
 MAX_COUNT_SHARE = 0.05
-"""Of the time, for counting the samples again within an hour."""
+"""Of the time, for counting the samples again."""
+MAX_COUNTED_SAMPLES = 20_000_000
+"""A range that had more is counted by several queries."""
 _EPOCH = datetime.fromtimestamp(0, UTC)
 
 
 class _Series(msgspec.Struct):
     metric: dict[str, str]
+    value: tuple[float, str] = (0, "0")
     values: list[tuple[float, str]] = []
     histograms: list[Any] = []
 
@@ -101,7 +103,7 @@ class PrometheusReader:
         """By the local clock, the time up to which the samples were read."""
         self._window_ms = MIN_WINDOW_MS
         self._position = Position()
-        self._hour_counts = Counter[int]()
+        self._counts = SampleCounts({})
         """Of the samples up to `_position`."""
         self._count_time = 0.0
         """When the next count is due."""
@@ -114,12 +116,16 @@ class PrometheusReader:
         clock_offset_s = time.time() - now_ms / 1000
         if self._start_ms is None:
             self._start_ms = now_ms - DEFAULT_HISTORY_MS
-        position = Position(*positions.get(PARTITION, Position())[:2])
+        position = positions.get(PARTITION, Position())._replace(name="")
         late_offsets = itertools.count(positions.get(LATE_PARTITION, Position()).offset + 1)
         start_ms = _get_time_ms(position.offset) if position.offset else self._start_ms
         if not position.offset:
-            self._position, self._hour_counts = position, self._count_samples(start_ms)
-        elif position != self._position or time.monotonic() >= self._count_time:
+            self._counts, self._count_time = SampleCounts({start_ms: 0}), 0.0
+        elif position != self._position:
+            self._counts = SampleCounts.decode(position.summary, position.digest & COUNT_MASK)
+            self._count_time = 0.0
+        self._position = position
+        if position.offset and time.monotonic() >= self._count_time:
             yield from self._read_late_blocks(position, late_offsets)
         for window in self._iterate_windows(start_ms, now_ms - self._delay_ms):
             entries, label_names = self._list_entries(window)
@@ -128,60 +134,70 @@ class PrometheusReader:
                 if offset < position.offset:  # Retention deletes the oldest samples first.
                     change = f"no longer has the samples of {_format_time(last_time_ms)} that were read"
                     self._handle_gap(PARTITION, f"{self.name} {change} with this query")
-                is_next_hour = _get_time_ms(entries[-1].offset) // HOUR_MS > last_time_ms // HOUR_MS
-                if is_next_hour or offset > position.offset:
+                elif offset > position.offset:
                     yield from self._read_late_blocks(position, late_offsets)
-                self._hour_counts[last_time_ms // HOUR_MS] += max(0, offset - position.offset)
-                entries = [item for item in entries if item.offset > offset]
-                position = position._replace(offset=max(offset, position.offset))
-            if entries := list(map(self._count_entry, entries)):
-                self._position = position = Position(entries[-1].offset, entries[-1].digest)
+                    self._counts.add_samples(last_time_ms, offset - position.offset)
+                    entries = [item for item in entries if item.offset > offset]
+                    self._position = position = position._replace(offset=offset)
             self._read_time = window.stop_ms / 1000 + clock_offset_s
-            yield RecordBlock(PARTITION, entries, label_names)
+            for _, group in itertools.groupby(entries, lambda item: _get_time_ms(item.offset) // HOUR_MS):
+                block = self._create_block(list(group), label_names)
+                self._position = position = block.get_end()
+                yield block
+        if position.offset and time.monotonic() >= self._count_time:
+            yield from self._read_late_blocks(position, late_offsets)
 
-    def _count_entry(self, entry: Entry) -> Entry:
-        counts, hour = self._hour_counts, _get_time_ms(entry.offset) // HOUR_MS
-        counts[hour] += 1
-        return Entry(
-            entry.offset, entry.record, entry.digest | (counts[hour - 1] + counts[hour]) & COUNT_MASK
-        )
+    def _create_block(self, entries: list[Entry], label_names: list[str]) -> RecordBlock:
+        """Count `entries`, which are of one hour."""
+        counts = itertools.count(1 + self._counts.add_samples(_get_time_ms(entries[0].offset), len(entries)))
+        entries = [Entry(item.offset, item.record, item.digest | next(counts)) for item in entries]
+        return RecordBlock(PARTITION, entries, label_names, self._counts.encode())
 
-    def _count_samples(self, stop_ms: int) -> Counter[int]:
-        """Count those before `stop_ms` in its hour, and those of the hour before."""
-        counts = Counter[int]()
-        for hour in (stop_ms // HOUR_MS - 1, stop_ms // HOUR_MS):
-            for start_ms, end_ms, result in self._iterate_windows(
-                hour * HOUR_MS, min(stop_ms, (hour + 1) * HOUR_MS)
-            ):
-                start_s, end_s = (start_ms - 0.5) / 1000, (end_ms - 0.5) / 1000
-                counts[hour] += sum(start_s < time_s < end_s for item in result for time_s, _ in item.values)
-        return counts
+    def _count_samples(self, start_ms: int, stop_ms: int, expected_count: int) -> int:
+        part_ms, count = max(1, (stop_ms - start_ms) // (1 + expected_count // MAX_COUNTED_SAMPLES)), 0
+        for part_start_ms, part_stop_ms in itertools.pairwise([*range(start_ms, stop_ms, part_ms), stop_ms]):
+            length_ms, fields = part_stop_ms - part_start_ms, {"time": f"{(part_stop_ms - 1) / 1000:.3f}"}
+            # Both have one start, so their difference is the same whether or not the server includes that.
+            ranges = f"[{length_ms + 1}ms]", f"[1ms] offset {length_ms}ms"
+            for selector in self._list_metric_selectors(ranges[0], fields):
+                terms = (f"(sum(count_over_time({selector}{item})) or vector(0))" for item in ranges)
+                (total,) = self._run_query(fields | {"query": " - ".join(terms)}, tuple[_Series])
+                count += round(float(total.value[1]))
+        return count
+
+    def _list_metric_selectors(self, time_range: str, fields: dict[str, str]) -> list[str]:
+        """`count_over_time` drops the metric's name, and refuses series that then have equal labels."""
+        if not self._selector.startswith("{"):
+            return [self._selector]
+        query = f"count by (__name__) (last_over_time({self._selector}{time_range}))"
+        metrics = (item.metric for item in self._run_query(fields | {"query": query}, list[_Series]))
+        names = (msgspec.json.encode(metric.get("__name__", "")).decode() for metric in metrics)
+        return [f"{{__name__={name},{self._selector[1:]}" for name in names]
 
     def _read_late_blocks(self, position: Position, offsets: Iterator[int]) -> Iterator[RecordBlock]:
-        """Read the two hours before `position` again, if they have more samples than were read."""
+        """Read each range before `position` again that has more samples than were read."""
         start_time, time_ms = time.monotonic(), _get_time_ms(position.offset)
-        hour, counts = time_ms // HOUR_MS, self._count_samples(time_ms)
-        counts[hour] += position.offset - (time_ms << INDEX_BITS)
-        read_count = position.digest & COUNT_MASK
-        if position == self._position:
-            read_count = self._hour_counts[hour - 1] + self._hour_counts[hour]
-        shift = max(0, (self._find_offset(position) or 0) - position.offset)
-        late_count, start_ms = counts.total() + shift - read_count, (hour - 1) * HOUR_MS
-        if late_count > 0 and not self._can_repeat:
+        read_counts, last_start_ms = self._counts.counts, max(self._counts.counts)
+        stops = dict(itertools.pairwise([*read_counts, time_ms]))
+        counts = {start: self._count_samples(start, stops[start], read_counts[start]) for start in stops}
+        counts[last_start_ms] += position.offset - (time_ms << INDEX_BITS)
+        late_counts = {start: count - read_counts[start] for start, count in counts.items()}
+        late_counts[last_start_ms] += max(0, (self._find_offset(position) or 0) - position.offset)
+        interval_s = max(MIN_COUNT_INTERVAL_S, (time.monotonic() - start_time) / MAX_COUNT_SHARE)
+        if (starts := [start for start, count in late_counts.items() if count > 0]) and not self._can_repeat:
             self._handle_gap(
                 PARTITION,
-                f"{self.name} has {late_count} more samples from {_format_time(start_ms)} to "
-                f"{_format_time(time_ms)} than were read (raise `delay`, since they were stored over "
-                f"{self._delay_ms / 1000:g} s after their time)",
+                f"{self.name} has {sum(map(late_counts.__getitem__, starts))} more samples from "
+                f"{_format_time(starts[0])} to {_format_time(stops[starts[-1]])} than were read (they were "
+                f"backfilled, or stored later than the `delay` of {self._delay_ms / 1000:g} s)",
             )
-        elif late_count > 0:
-            for window in self._iterate_windows(start_ms, time_ms + 1):
+        for start_ms in starts if self._can_repeat else ():
+            for window in self._iterate_windows(start_ms, stops[start_ms] + 1):
                 entries, label_names = self._list_entries(window)
                 yield RecordBlock(
                     LATE_PARTITION, [Entry(next(offsets), e.record) for e in entries], label_names
                 )
-        self._position, self._hour_counts, now = position, counts, time.monotonic()
-        self._count_time = now + max(MIN_COUNT_INTERVAL_S, (now - start_time) / MAX_COUNT_SHARE)
+        self._counts, self._count_time = SampleCounts(counts), time.monotonic() + interval_s
 
     def _find_offset(self, position: Position) -> int | None:
         """Return the present one of the sample before `position`. A late sample of its time can raise it."""

@@ -45,6 +45,11 @@ class RecordBlock(NamedTuple):
     entries: Sequence[Entry]
     id_names: Sequence[str] = ()
     """The fields that are known to tell series apart."""
+    summary: str = ""
+    """The `Position.summary` after each record."""
+
+    def get_end(self) -> Position:
+        return Position(self.entries[-1].offset, self.entries[-1].digest, summary=self.summary)
 
 
 class RecordReader(Protocol):
@@ -100,7 +105,7 @@ class RecordSource(CsvInput):
                     if self.schema is not earlier_schema and self.options.propose_series is None:
                         yield None  # The feed stores the layout, so that a key can name its new columns.
                     yield from self._convert_block(admitted, positions)
-                    read[block.partition] = Position(block.entries[-1].offset, block.entries[-1].digest)
+                    read[block.partition] = block.get_end()
                 else:
                     self.is_scan_complete = True
             if not self.options.should_follow:
@@ -208,7 +213,7 @@ class RecordSource(CsvInput):
                 start = positions.get(block.partition, Position())
                 # The cursor has this name for each partition.
                 rows = replace(rows, source_name=f"partition {block.partition}", stem=self._stem)
-                yield Chunk(block.partition, start, rows, offsets[indices], digests[indices])
+                yield Chunk(block.partition, start, rows, offsets[indices], digests[indices], block.summary)
 
     def _reject_entries(self, partition: str, entries: Sequence[Entry]) -> None:
         name = self._describe_partition(partition)
