@@ -353,5 +353,5 @@ def test_cursor_has_the_documented_digests(trial):
         text_digest = xxhash.xxh3_64_intdigest(line, text_digest)
     partition = f"{first:016x}{text_digest >> 16:012x}"
     total = xxhash.xxh3_64_intdigest(f"{partition} 2 {second}".encode())
-    expected = ["rows/1", total, {partition: [2, second, "a.csv"]}, [{"columns": {"site": "text"}}]]
+    expected = ["rows/1", total, {partition: [2, second, "a.csv", ""]}, [{"columns": {"site": "text"}}]]
     assert json.loads(read_cursor(trial.cluster.batches[0])) == expected
