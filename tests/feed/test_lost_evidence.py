@@ -1,10 +1,10 @@
 """No row is lost or repeated after an inode is reused, or a header, a file or the state file is deleted."""
 
-import contextlib
 import os
 
 import pytest
 
+from livestage.feed import used_schemas
 from livestage.feed.files import access
 from livestage.feed.schema import Layout, Role
 from livestage.feed.source import SourceChangedError
@@ -231,29 +231,44 @@ def test_moved_file_with_another_title_is_not_fed_again_without_a_state_file(tri
         trial.run_feed()
 
 
+def write_regions(path, indices, region):
+    path.write_text("time,value,region\n" + "".join(f"{i}.50,{1000 + i},{region}\n" for i in indices))
+    return path
+
+
 @pytest.mark.parametrize(
     "replacement",
-    [
-        (",", ";"),
-        ("NA", '"NA"'),
-        pytest.param(
-            (".50", ".5"),
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="no cursor has inferred keys"),
-        ),
-    ],
-    ids=["delimiter", "quotes", "digits"],
+    [(",", ";"), ("NA", '"NA"'), (".50", ".5"), ("time", "tick")],
+    ids=["delimiter", "quotes", "digits", "title"],
 )
 def test_moved_and_saved_file_is_not_fed_again_if_its_roles_are_inferred_differently(trial, replacement):
-    """`region` is empty by the first file, and text by both."""
-
-    def format_table(indices, region):
-        return "time,value,region\n" + "".join(f"{index}.50,{1000 + index},{region}\n" for index in indices)
-
-    (path := trial.spool / "a.csv").write_text(format_table(range(4), "NA"))
+    """`region` is empty by the first file, and text by both. The second loss needs the newer cursor."""
+    path = write_regions(trial.spool / "a.csv", range(4), "NA")
     trial.run_feed()
     replace_file(path, path.read_text().replace(*replacement), "b.csv")
-    (trial.spool / "a2.csv").write_text(format_table(range(4, 8), "EU"))
+    write_regions(trial.spool / "a2.csv", range(4, 8), "EU")
+    for _ in range(2):
+        trial.state_path.unlink()
+        with pytest.raises(SourceChangedError, match=r"b\.csv starts with rows that were fed"):
+            trial.run_feed()
+        assert trial.list_indices() == list(range(8))
+
+
+@pytest.mark.parametrize("change", ["none", "file_is_missing", "schema_differs", "both"])
+def test_schema_that_the_cursor_has_no_room_for_stops_only_a_feed_in_doubt(trial, monkeypatch, change):
+    monkeypatch.setattr(used_schemas, "MAX_PACKED_BYTES", 0)
+    path = write_regions(trial.spool / "a.csv", range(4), "NA")
+    trial.run_feed()
+    if change in ("file_is_missing", "both"):
+        path.unlink()
+    path = write_regions(trial.spool / "b.csv", range(4, 8), "NA")
+    if change in ("schema_differs", "both"):
+        path.write_text(path.read_text().replace(",", ";"))
     trial.state_path.unlink()
-    with contextlib.suppress(SourceChangedError):
-        trial.run_feed()
-    assert trial.list_indices() == list(range(8))
+    if change == "both":
+        with pytest.raises(SourceChangedError, match=r"lacks the schema by which .* --forget-positions"):
+            trial.run_feed()
+    trial.run_feed(should_forget=change == "both")
+    write_regions(trial.spool / "c.csv", range(8, 10), "NA")
+    trial.run_feed()
+    assert trial.list_indices() == list(range(10))

@@ -1,11 +1,14 @@
 """A feed continues after a restore of the job, with an old or lost state file, and in a successor."""
 
+import base64
 import json
 import shutil
 import sqlite3
 import struct
+import zlib
 from unittest import mock
 
+import msgspec
 import pytest
 import xxhash
 
@@ -354,4 +357,6 @@ def test_cursor_has_the_documented_digests(trial):
     partition = f"{first:016x}{text_digest >> 16:012x}"
     total = xxhash.xxh3_64_intdigest(f"{partition} 2 {second}".encode())
     expected = ["rows/1", total, {partition: [2, second, "a.csv", ""]}, [{"columns": {"site": "text"}}]]
-    assert json.loads(read_cursor(trial.cluster.batches[0])) == expected
+    *items, (_, packed) = json.loads(read_cursor(trial.cluster.batches[0]))
+    (schema,) = msgspec.msgpack.decode(zlib.decompress(base64.b85decode(packed)))
+    assert items == expected and schema["columns"] == {"value": "number", "site": "text", "load": "number"}

@@ -25,6 +25,8 @@ class RowsCursor(Struct, frozen=True, array_like=True, tag=f"rows/{CURSOR_FORMAT
     """The most recently advanced ones, the latest last."""
     stated_keys: KeyHistory | int = ()
     """From `pack_history`."""
+    schemas: tuple[int, str] = (0, "")
+    """From `UsedSchemas`."""
 
 
 class WindowsCursor(Struct, frozen=True, array_like=True, tag=f"series/{CURSOR_FORMAT_VERSION}"):
@@ -82,11 +84,16 @@ class PositionTable:
         self.digest ^= _compute_digest(partition, position)
         self._changed.add(partition)
 
-    def create_cursor(self, stated_keys: KeyHistory) -> tuple[RowsCursor, Mapping[str, Position]]:
+    def create_cursor(
+        self, stated_keys: KeyHistory, schemas: tuple[int, str] = (0, "")
+    ) -> tuple[RowsCursor, Mapping[str, Position]]:
         """Also return the positions that must be stored before the cursor is submitted."""
         count = max(RECENT_PARTITION_COUNT, len(self._changed))
         keys = pack_history(stated_keys)
-        size, recent = len(msgspec.json.encode(RowsCursor(self.digest, {}, keys))), dict[str, Position]()
+        size, recent = (
+            len(msgspec.json.encode(RowsCursor(self.digest, {}, keys, schemas))),
+            dict[str, Position](),
+        )
         for partition in itertools.islice(reversed(self.positions), count):
             position = self.positions[partition]
             if (size := size + len(msgspec.json.encode({partition: position}))) > MAX_CURSOR_BYTES:
@@ -95,7 +102,7 @@ class PositionTable:
         self._unstored |= self._changed
         evicted = {key: self.positions[key] for key in sorted(self._unstored - recent.keys())}
         self._changed, self._unstored = set(), set(recent)
-        return RowsCursor(self.digest, dict(reversed(recent.items())), keys), evicted
+        return RowsCursor(self.digest, dict(reversed(recent.items())), keys, schemas), evicted
 
 
 def _compute_digest(partition: str, position: Position) -> int:

@@ -9,6 +9,7 @@ from livestage.feed.model_updates import ModelCodeError
 from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.source import Chunk, Position, SourceChangedError
 from livestage.feed.stream import Stream
+from livestage.feed.used_schemas import UsedSchemas
 from livestage.protocol.errors import InvalidInputError
 
 
@@ -17,7 +18,7 @@ class RowStream(Stream):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        self._table = PositionTable()
+        self._table, self._schemas = PositionTable(), UsedSchemas(self._state)
         self._queue: deque[tuple[int, Chunk]] = deque()
         """The rows that no batch has, with the id of their stored chunk."""
         self._queued_count = 0
@@ -31,7 +32,10 @@ class RowStream(Stream):
 
     def _resume(self, cursor: str | None) -> None:
         self.batcher.column_orders = self._state.properties.column_orders
-        self._table = table = self._load_table(cursor)
+        producer = self._submitter.progress.producer
+        decoded = RowsCursor() if cursor is None else decode_cursor(cursor, RowsCursor, producer)
+        self._table = table = self._load_table(decoded, cursor)
+        self._restore_schemas(decoded)
         read = self._read_positions = dict(table.positions)
         for chunk_id, chunk in self._state.read_chunks():
             count = chunk.count_rows_before(read.get(chunk.partition, Position()))
@@ -51,9 +55,22 @@ class RowStream(Stream):
         self._queued_count = sum(len(chunk) for _, chunk in self._queue)
         self._submit_queue()
 
-    def _load_table(self, text: str | None) -> PositionTable:
+    def _restore_schemas(self, cursor: RowsCursor) -> None:
+        """Without them, a fed file that is missing could be among the files that look new."""
+        if self._schemas.restore_schemas(cursor.schemas, self._source.schema):
+            return
+        positions = self._table.positions
+        missing = positions.keys() - self._source.check_partitions(positions, positions).keys()
+        if missing and not self._options.should_forget_positions:
+            raise SourceChangedError(
+                f"{self._state.path} lacks the schema by which earlier rows were read, the cursor has only "
+                f"its digest, and {len(missing)} files that were fed are missing or read differently",
+                "Restore that file. Otherwise move away each file that was fed to its end, rename none of "
+                "the others, and pass --forget-positions",
+            )
+
+    def _load_table(self, cursor: RowsCursor, text: str | None) -> PositionTable:
         progress, state = self._submitter.progress, self._state
-        cursor = RowsCursor() if text is None else decode_cursor(text, RowsCursor, progress.producer)
         stored, recent = state.read_positions(progress.last_sequence), list(cursor.recent.items())
         if (table := PositionTable(stored + recent, cursor.recent)).digest == cursor.digest:
             return table
@@ -125,7 +142,8 @@ class RowStream(Stream):
         chunks = [chunk for _, chunk in items]
         for chunk in chunks:
             self._table.set_position(chunk.partition, chunk.get_position())
-        cursor, evicted = self._table.create_cursor(self._state.properties.stated_keys)
+        schemas = self._schemas.pack_schemas()
+        cursor, evicted = self._table.create_cursor(self._state.properties.stated_keys, schemas)
         if evicted:
             self._state.write_positions(self._submitter.progress.last_sequence + 1, evicted)
             self._state.commit()

@@ -55,6 +55,8 @@ class Properties(Struct):
     base_cursor: tuple[int, str] | None = None
     """The sequence number of the last batch of an earlier release, and the cursor that it lacks."""
     earlier_schemas: list[Schema] = []
+    schema_digests: set[int] = set()
+    """Those in the cursors whose schemas this file has."""
     stated_keys: KeyHistory = ()
     headers: set[tuple[str, ...]] = set()
 

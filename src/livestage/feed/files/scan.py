@@ -328,7 +328,8 @@ class Scan:
 
     def _has_changed_values(self, name: str, probe: Probe) -> bool:
         """Whether the file's bytes, or its rows by an earlier schema, show that a key hides its partition."""
-        for index in range(len(self._history.index.earlier_schemas)):
+        schemas = self._history.index.earlier_schemas
+        for index in (index for index, schema in enumerate(schemas) if schema != self._source.schema):
             scanner = self._scan_head(name, index)
             key, head = get_key(scanner.first_digest or 0), scanner.head
             heads = (self._history.index.heads.get(item) for item in self._positions if item.startswith(key))
