@@ -58,12 +58,12 @@ class Holder:
         self.fleet, self.name, self.stage, self.pass_s = fleet, name, stage, PASS_S
         self.pass_count, self.requested_step, self.pinned_step = 0, None, None
         downstream = [SimpleNamespace(name=item) for item in (*fleet.names, [])[stage + 1]]
-        machine = SimpleNamespace(
+        self.machine = SimpleNamespace(
             view=SimpleNamespace(stage=stage, revision=None, downstream=downstream),
             session=self,
             is_last_stage=stage == len(fleet.names) - 1,
         )
-        self.server = InferenceServer(self, machine, self, None)
+        self.server = InferenceServer(self, self.machine, self, None)
         self.get_time, self.send = fleet.loop.time, partial(fleet.transmit, name)
         self.log_event = self.prepare = self.close = lambda *arguments, **fields: None
 
@@ -237,6 +237,20 @@ def test_two_holders_that_disagree_give_no_result(monkeypatch):
     corrupt_outputs(fleet.holders["1-0"])
     with pytest.RaisesGroup(pytest.RaisesExc(AttemptError, match=r"\['1-0', '1-1'\] disagree")):
         fleet.run_batches(1)
+
+
+def test_holders_that_keep_their_stage_in_a_split_with_more_stages_still_return_results(monkeypatch):
+    fleet = Fleet(monkeypatch, quorum_size=2)
+    for name in fleet.names[-1]:
+        fleet.loop.call_at(2, setattr, fleet.holders[name].machine, "is_last_stage", False)
+    assert fleet.run_batches(30) > 2
+
+
+def test_split_with_fewer_stages_ends_the_attempt(monkeypatch):
+    fleet = Fleet(monkeypatch, quorum_size=2)
+    fleet.loop.call_at(2, fleet.names.pop)
+    with pytest.RaisesGroup(pytest.RaisesExc(AttemptError, match="new split")):
+        fleet.run_batches(100)
 
 
 def test_quorums_use_all_holders_and_cost_no_further_passes(monkeypatch):

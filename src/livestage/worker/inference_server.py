@@ -54,6 +54,8 @@ class _Session:
     last_request_id: int = -1
     version: int | None = None
     """That of the loaded weights."""
+    is_last_stage: bool = False
+    """In the split of the loaded weights. A new split changes the machine's."""
     running_request: InferenceRequest | None = None
     waiting_calls: dict[int, _Call] = field(default_factory=dict)
     outputs: dict[int, Buffer] = field(default_factory=dict)
@@ -203,6 +205,7 @@ class InferenceServer:
                 if (image := self._find_image(request.version)) is None:
                     send_response(InferenceOutcome.INTERRUPTED, f"step {request.version} is not in memory")
                     return
+                session.is_last_stage = self._machine.is_last_stage
                 run_call = partial(_load_image, executor, image)
             case InferenceCall.FORWARD if request.spec is not None and request.version == session.version:
                 run_call = partial(
@@ -217,7 +220,7 @@ class InferenceServer:
                 session.version = request.version
             session.batch_count += request.call is InferenceCall.FORWARD
             input_digest, output_digest, payload = result or (b"", b"", b"")
-            if result is not None and not self._machine.is_last_stage:
+            if result is not None and not session.is_last_stage:
                 session.outputs[request.request_id], payload = payload, output_digest
             session.running_request = None
             send_response(InferenceOutcome.SUCCESS, payload=payload, input_digest=input_digest)

@@ -203,6 +203,8 @@ class Attempt:
         """The passes continue while no coordinator leads."""
         with contextlib.suppress(UnavailableError):
             status = await asyncio.to_thread(self._client.get_status, TIMEOUTS.silence_s)
+            if len(status.stages) != len(self._stages):
+                raise AttemptError("the job has a new split")
             self._advance_head(status.head)
             for session in self._list_live_sessions():
                 stage = status.stages[session.stage]
