@@ -33,7 +33,7 @@ class Fleet(FleetForecaster):
     def __init__(self, path, **options):
         job = create_forecaster_job(1, 2, patch_count=2, patch_length=4, **options)
         self.options, self._client, self._predict_options = load_forecaster_options(job), self, {}
-        self._follow_update = lambda manifest: False
+        self._follow_update, self._min_step = lambda manifest: False, 1
         self.path, self.slot_count, self.step, self.on_predict = path, 0, 0, lambda: None
         path.write_text("time,load\n")
 
@@ -110,6 +110,15 @@ def test_each_new_value_is_scored_once_against_the_earlier_forecasts(start_track
     result = score_values(40)
     assert_has_errors(result, get_errors(2000, 2004, 2032), get_errors(2004, 2004, 2036))
     assert (result.step, result.row_count) == (2, 32)
+
+
+def test_forecast_of_a_step_that_a_restore_has_abandoned_is_not_scored(start_tracker):
+    fleet, score_values = start_tracker(2000, horizon=32)
+    fleet.step = 99
+    assert score_values(4).step == 1
+    fleet.step = 9
+    assert score_values(4).step == 1
+    assert score_values(4).step == 10
 
 
 def test_value_that_arrives_while_its_forecast_is_computed_is_not_scored_against_it(start_tracker):

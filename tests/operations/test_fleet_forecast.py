@@ -16,13 +16,17 @@ import safetensors.torch
 import torch
 from msgspec.structs import replace
 
+from livestage.client import ConflictError
+from livestage.client.validation import store_fleet_result
 from livestage.compute.model import load_model
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.evaluation import load_forecaster
+from livestage.forecasting.fleet_forecast import FleetForecaster
 from livestage.forecasting.forecast import iterate_forecasts
 from livestage.forecasting.jobs import create_forecaster_job
 from livestage.forecasting.windows import build_window_batch
 from livestage.protocol.config_files import save_config
+from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.inference import InferenceCall
 from livestage.testbed.cluster import LocalCluster
 from livestage.transport.environment import AsyncioEnvironment
@@ -281,6 +285,24 @@ def test_fleet_has_the_quantiles_and_covariates_of_its_export(tmp_path, model):
     assert (
         len({row["series"] for row in rows}) == 257 and "pinball" in validation and "coverage" in validation
     )
+
+
+def test_fleet_that_waits_for_a_restore_gives_no_forecast_and_ends_no_periodic_command(tmp_path):
+    append_rows(data := tmp_path / "load.csv", ["cell0"], range(-60, 0), 1_700_000_000)
+    with LocalCluster(tmp_path / "cluster", replace(JOB, holders_per_stage=2), 4) as cluster:
+        client, series = cluster.client, load_series(data)
+        client.wait_for_commit(client.submit_batch(create_batch(1), "test", 1), 60)
+        forecaster = FleetForecaster(client)
+        assert forecaster.forecast_series(lambda _: series).step == 1
+        result = client.validate_model([create_batch(0)])
+        cluster.restart_with_empty_disks()
+        cluster.wait_for_holders()
+        for item in (forecaster, FleetForecaster(client)):
+            with pytest.raises(LivestageError, match="step 0") as error:
+                item.forecast_series(lambda _: series)
+            assert not isinstance(error.value, InvalidInputError)
+        with pytest.raises(ConflictError, match="no longer has step 1"):
+            store_fleet_result(client, result)
 
 
 def test_command_refuses_a_model_without_windows(tmp_path):

@@ -61,6 +61,7 @@ def validate_model(
     is_json: JsonOption = False,
 ) -> None:
     """Measure the loss and the model's metrics on held-out data, on the fleet, while training continues."""
+    from livestage.client.validation import store_fleet_result
     from livestage.feed.files.opening import check_path, open_source
     from livestage.feed.model_updates import check_model_code
 
@@ -99,7 +100,7 @@ def validate_model(
 
     def score_new_values() -> None:
         if (result := tracker.score_new_values()) is not None:
-            _print_result(client.store_validation(result), is_json)
+            _print_result(store_fleet_result(client, result), is_json)
 
     with create_client(config) as client:
         if follow:

@@ -8,7 +8,9 @@ from collections.abc import Callable
 import msgspec
 
 from livestage.client.api_client import ApiClient
+from livestage.client.errors import ConflictError
 from livestage.client.inference.runner import DEFAULT_TIMEOUT_S, BatchSupplier, run_inference
+from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.inference import InferenceOptions, ResultKind
 from livestage.protocol.validation import LOSS_NAME, MetricSums, ValidationResult, check_curve_name
 
@@ -37,7 +39,19 @@ def validate_model(
         row_count=results.row_count,
         unix_time=time.time(),
     )
-    return client.store_validation(result)
+    return store_fleet_result(client, result)
+
+
+def store_fleet_result(client: ApiClient, result: ValidationResult) -> ValidationResult:
+    """The step was committed, so a job without it has been restored, and the next validation can succeed."""
+    try:
+        return client.store_validation(result)
+    except InvalidInputError as error:
+        if result.step <= client.get_status().head:
+            raise
+        raise ConflictError(
+            f"the job no longer has step {result.step}, so its result is not stored"
+        ) from error
 
 
 def _compute_mean(fractions: list[tuple[float, float]]) -> float | None:

@@ -27,7 +27,7 @@ from livestage.forecasting.windows import (
     get_planning,
     restore_values,
 )
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.inference import ResultKind
 from livestage.protocol.job import JobManifest
 
@@ -50,6 +50,8 @@ class FleetForecaster:
         self._manifest = client.get_current_manifest()
         check_model_code(self._manifest)
         self.options = _load_window_options(self._manifest)
+        self._min_step = 1 if self._manifest.config.initial_snapshot is None else 0
+        """A fleet that waits for `livestage restore` runs step 0, which must replace no trained forecasts."""
 
     def forecast_series(self, read_series: Callable[[AnyWindowOptions], Iterable[Series]]) -> Refresh:
         """`read_series` is called again if an update changes the options."""
@@ -63,6 +65,11 @@ class FleetForecaster:
         outputs, step = self._client.predict(
             build_batches, result_kind=ResultKind.FORECAST, **self._predict_options
         )
+        if step < self._min_step:
+            raise LivestageError(
+                "the job is at step 0, so its weights are untrained; feed it, or run `livestage restore`"
+            )
+        self._min_step = min(step, 1)
         forecasts: list[SeriesForecast] = []
         remaining = iter(outputs)
         for group in groups:
@@ -73,7 +80,7 @@ class FleetForecaster:
     def _follow_update(self, manifest: JobManifest) -> bool:
         """Return whether the options have changed."""
         earlier, job = self._manifest, manifest.config
-        if manifest.revision != earlier.revision:
+        if manifest != earlier:  # A restored job can give a lost revision's number to other code.
             check_model_code(manifest, earlier)
         is_changed = (job.model, job.options) != (earlier.config.model, earlier.config.options)
         if is_changed:

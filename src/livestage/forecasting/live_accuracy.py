@@ -140,6 +140,8 @@ class AccuracyTracker:
         except MissingKnownValuesError as error:
             print_notice(str(error))
             return {}
+        for state in self._states.values():  # A restore has abandoned the later steps.
+            state.pending = [item for item in state.pending if item.step <= refresh.step]
         quantiles, forecasts = get_planning(self._forecaster.options).quantiles, {}
         for name, _, _, values in refresh.forecasts:
             normalized = origins[name].normalize_values(values).astype(np.float32)
