@@ -9,6 +9,7 @@ from livestage.feed.csv_reader.headers import create_line_pattern
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.proposal import propose_schema
 from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError, UnknownHeaderError, format_setting
+from livestage.feed.schema_options import merge_schemas
 from tests.feed.csv_files import format_rows, format_time
 from tests.schema.tables import (
     create_sample,
@@ -361,6 +362,26 @@ def test_first_line_in_brackets_whose_numbers_are_missing_needs_its_key(row):
     assert read_column(text, "score", skip_setting) == list(range(20))
     scores = read_column(text, "score", "header_line = 1")
     assert (len(scores), scores[1:-1]) == (22, list(range(20)))
+
+
+@pytest.mark.parametrize("settings", [(), ("header_line = 1",)])
+@pytest.mark.parametrize("cell", ["(none)", "<1", "[x]"])
+def test_first_row_with_a_remark_as_its_number_is_not_skipped(cell, settings):
+    text, key = f"name,load\na,{cell}\nb,1\nc,2\n", format_setting("missing", [cell])
+    with pytest.raises(SchemaError, match=r"line 2: .* has either units or the first row.*skip_lines = \[\]"):
+        read_rows(text, *settings)
+    with pytest.raises(SchemaError, match=r"line 2, column 'load': .* is not a finite number"):
+        read_rows(text, *settings, "skip_lines = []")
+    assert read_column(text, "name", *settings, "skip_lines = []", key) == ["a", "b", "c"]
+    assert read_column(text, "name", *settings, 'skip_lines = ["^a,"]') == ["b", "c"]
+
+
+def test_evident_units_are_skipped_with_a_notice_unless_skip_lines_is_empty():
+    text, notices = "name,load\ntext,(Mb/s)\nb,1\nc,2\n", []
+    stored = propose_schema([create_sample(text)], Schema(), Notices(notices.append))
+    assert len(stored.skip_lines) == 1 and "lines of units are skipped" in notices[0]
+    assert merge_schemas(stored, Schema()) == stored
+    assert propose_text(text, merge_schemas(stored, Schema(skip_lines=()))).skip_lines == ()
 
 
 def test_first_row_of_numbers_in_parentheses_is_not_skipped():

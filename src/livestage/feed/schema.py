@@ -134,8 +134,8 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
     """The zone that an abbreviation such as BST stands for."""
     missing: tuple[str, ...] = ()
     """Further cells that are a missing value."""
-    skip_lines: tuple[str, ...] = ()
-    """Regular expressions. A line that contains a match is no row."""
+    skip_lines: tuple[str, ...] | None = None
+    """Regular expressions. A line that contains a match is no row. Unless empty, it gains lines of units."""
     has_comments: bool | None = None
     """Whether a valid row that starts with `# ` is a comment."""
     has_multiline_cells: bool = False

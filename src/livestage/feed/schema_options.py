@@ -75,7 +75,8 @@ def merge_schemas(stored: Schema, stated: Schema) -> Schema:
     if not changed.isdisjoint(_TIME_KEYS):
         unset = dict.fromkeys(key for key in _TIME_KEYS if key != "date_order")
         layouts = tuple(structs.replace(layout, **unset) for layout in layouts)
-    skip_lines = tuple(dict.fromkeys(stored.skip_lines + stated.skip_lines))
+    skip_lines = stored.skip_lines if stated.skip_lines is None else stated.skip_lines
+    skip_lines = skip_lines and tuple(dict.fromkeys((stored.skip_lines or ()) + skip_lines))
     stored = structs.replace(stored, columns=columns, metrics=metrics, layouts=layouts)
     return structs.replace(override_keys(stored, stated), skip_lines=skip_lines)
 

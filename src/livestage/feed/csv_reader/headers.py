@@ -34,7 +34,7 @@ _ROW_COUNT = (
 
 
 def mark_fillers(
-    records: Records, delimiter: str, skip_lines: Sequence[str], has_records: bool = False
+    records: Records, delimiter: str, skip_lines: Sequence[str] | None, has_records: bool = False
 ) -> Mask:
     """Mark empty records, InfluxDB's annotations, row counts such as `(96 rows)`, and `skip_lines`.
 
@@ -46,9 +46,11 @@ def mark_fillers(
     if has_records:
         pattern = r'^\s*("\s*")?(,\s*("\s*")?)*\s*$'
     try:
-        return match_cells(records.texts, "|".join(f"(?:{item})" for item in (pattern, *skip_lines)))
+        return match_cells(records.texts, "|".join(f"(?:{item})" for item in (pattern, *(skip_lines or ()))))
     except pa.ArrowInvalid as error:
-        raise InvalidInputError(f"skip_lines is {list(skip_lines)}, expected RE2 expressions") from error
+        raise InvalidInputError(
+            f"skip_lines is {list(skip_lines or ())}, expected RE2 expressions"
+        ) from error
 
 
 def is_empty_export(text: str) -> bool:

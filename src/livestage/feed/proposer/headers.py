@@ -56,6 +56,8 @@ class FoundHeader(NamedTuple):
     ambiguity: SchemaError | None = None
     may_be_title: bool = False
     """It is above a few lines of text, which further lines can show to be titles or units."""
+    row_ambiguity: SchemaError | None = None
+    """One of `unit_lines` may be a row."""
 
 
 class _Table(NamedTuple):
@@ -84,8 +86,10 @@ def find_header(source_name: str, text: str, schema: Schema) -> FoundHeader | No
     if results and all(len(result.titles) == 1 for result in results) and "," not in head:
         results.reverse()
     result = max(results, key=lambda item: len(item.titles), default=None)
-    if result and result.ambiguity:
-        raise result.ambiguity
+    if result and schema.skip_lines == ():
+        result = result._replace(unit_lines=(), row_ambiguity=None)
+    if result and (ambiguity := result.ambiguity or result.row_ambiguity):
+        raise ambiguity
     return result
 
 
@@ -116,8 +120,8 @@ def _match_header(
     if is_stated:
         rows = [line for line in lines[1:] if line.has_data]
         has_units = rows and rows[0] in lines[2:3] and _has_unit_cells(lines[1], rows)
-        unit_lines = (lines[1].text,) if has_units else ()
-        return FoundHeader(delimiter, tuple(lines[0].cells), lines[0].number, unit_lines)
+        header = FoundHeader(delimiter, tuple(lines[0].cells), lines[0].number)
+        return _add_units(source_name, header, lines[1:2] if has_units else [], rows)
     tables = _list_tables(lines)
     if tables and not _is_text_table(lines):
         return _select_table(source_name, delimiter, lines, tables)
@@ -179,12 +183,33 @@ def _select_table(source_name: str, delimiter: str, lines: list[_Line], tables: 
         )
     is_line_needed = not evident and any(i.number < header.number and _is_row_like(i, rows) for i in lines)
     units += [line for line in lines if header.number < line.number < rows[0].number and _is_decoration(line)]
-    for line in (i for i in units if re.search(r"[(\[]", i.text) and not _has_unit_cells(i, rows)):
-        cause = f"{source_name}, line {line.number}: {line.text[:80]!r} has either units or the first row"
-        setting = format_setting("skip_lines", [headers.create_line_pattern(line.text)])
-        ambiguity = ambiguity or SchemaError(cause, setting, format_setting("header_line", header.number))
-    texts = tuple(line.text for line in units)
-    return FoundHeader(delimiter, tuple(header.cells), header.number, texts, is_line_needed, ambiguity)
+    found = FoundHeader(delimiter, tuple(header.cells), header.number, (), is_line_needed, ambiguity)
+    return _add_units(source_name, found, units, rows)
+
+
+def _add_units(source_name: str, header: FoundHeader, units: list[_Line], rows: list[_Line]) -> FoundHeader:
+    header = header._replace(unit_lines=tuple(line.text for line in units))
+    if (line := next((line for line in units if _may_be_row(line, rows)), None)) is None:
+        return header
+    cause = f"{source_name}, line {line.number}: {line.text[:80]!r} has either units or the first row"
+    skip_setting = format_setting("skip_lines", [headers.create_line_pattern(line.text)])
+    key, value = ("skip_lines", ()) if _has_unit_cells(line, rows) else ("header_line", header.line_number)
+    return header._replace(row_ambiguity=SchemaError(cause, skip_setting, format_setting(key, value)))
+
+
+def _may_be_row(line: _Line, rows: Sequence[_Line]) -> bool:
+    """Whether `line` can be a row whose numbers are missing, or are remarks such as `(none)` and `<1`."""
+    if not _has_unit_cells(line, rows):
+        return re.search(r"[(\[]", line.text) is not None
+    typed_indices = _list_typed_indices(rows)
+    texts = {index: cell for index, cell in enumerate(line.cells) if line.kinds[index] == "text"}
+    names = {index for index, cell in texts.items() if index not in typed_indices and cell[0].isalnum()}
+    has_name = any(row.kinds[index : index + 1] == ["text"] for index in names for row in rows)
+    return has_name and not any(
+        rows[0].kinds[index] == "date" or find_unit(cell.strip("()[]")) or _TYPE_NAME.fullmatch(cell)
+        for index, cell in texts.items()
+        if index in typed_indices
+    )
 
 
 def _list_tables(lines: list[_Line]) -> list[_Table]:

@@ -35,6 +35,8 @@ def propose_schema(
     sampler = Sampler(stated)
     sampler.read_files(files)
     schema, samples = sampler.schema, list(sampler.samples.values())
+    if patterns := [item for item in schema.skip_lines or () if item not in (stated.skip_lines or ())]:
+        notices.report_once(f"lines of units are skipped by `{format_setting('skip_lines', patterns)}`")
     if samples:
         schema = resolve_names(
             schema, {name for layout in schema.layouts for name in layout.names}, earlier_columns

@@ -264,7 +264,7 @@ class Sampler:
         self.schema = structs.replace(
             schema,
             layouts=schema.layouts if is_known else (*schema.layouts, layout),
-            skip_lines=tuple(dict.fromkeys([*schema.skip_lines, *patterns])),
+            skip_lines=tuple(dict.fromkeys([*(schema.skip_lines or ()), *patterns])) or schema.skip_lines,
         )
 
     def check_unread_files(self, schema: Schema) -> None:
