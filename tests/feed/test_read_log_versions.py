@@ -2,6 +2,7 @@
 
 import fcntl
 import gzip
+import itertools
 import shutil
 from pathlib import Path
 from unittest import mock
@@ -9,10 +10,11 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.source import SourceChangedError
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
-from tests.feed import write_row_log
+from tests.feed import write_notation_log, write_row_log
 from tests.feed.receivers import CrashError, FakeCluster, feed_source
 from tests.feed.trials import append_bytes, compress_file
 from tests.feed.write_misread_log import MISREAD_FORMATS
@@ -251,3 +253,29 @@ def test_fed_file_that_returns_after_the_migration_is_refused(trial, release, na
     write_row_log.append_rows(trial.spool / name, range(19, 25))
     trial.run_feed()
     assert trial.list_indices() == list(range(25))
+
+
+@pytest.mark.parametrize(
+    ("release", "change"),
+    [*itertools.product(RELEASES, [Path.touch, rotate_file, Path.unlink]), (None, None)],
+)
+def test_notations_that_a_release_read_as_text_remain_text(trial, monkeypatch, release, change):
+    """Without a release, the read log is lost."""
+    write_notation_log.append_rows(path := trial.spool / "a.csv", range(4))
+    trial.cluster.batches = [encode_batch({"value": np.arange(1000, 1004)})]
+    if release:
+        install_read_log(trial, f"notations-{release}")
+        change(path)
+    types, build_batch = set(), RowBatcher.build_batch
+
+    def record_types(batcher, parts):
+        types.update(tuple(map(str, rows.table.schema.types)) for rows in parts)
+        return build_batch(batcher, parts)
+
+    monkeypatch.setattr(RowBatcher, "build_batch", record_types)
+    for start in (4, 8):
+        write_notation_log.append_rows(trial.spool / "b.csv", range(start, start + 4))
+        trial.run_feed(**ROW_OPTIONS)
+        shutil.rmtree(trial.state_path.parent)
+    assert trial.list_indices() == list(range(12))
+    assert types == {("string", "string", "timestamp[us, tz=UTC]", "double", "double")}

@@ -33,7 +33,8 @@ from livestage.feed.files.identity import create_partition, get_key
 from livestage.feed.files.names import Rotations, get_stem
 from livestage.feed.files.pipe_source import PipeSource
 from livestage.feed.files.scanner import FileScanner, list_text_digests
-from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES
+from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, SampleFile
+from livestage.feed.released_roles import find_released_roles
 from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.rows import Rows
 from livestage.feed.schema import INDEX_FORMAT, Role, Schema, SchemaError
@@ -244,8 +245,7 @@ class Migration:
         keys = create_stated_schema(**log.checkpoint["options"]) if log and log.checkpoint else Schema()
         if not self._is_series:
             keys = structs.replace(keys, large_integers="round")  # As the earlier releases did.
-        source.schema, history = override_keys(keys, source.schema), self._state.properties.stated_keys
-        self._state.properties.stated_keys = extend_history((), override_keys(keys, history[-1]))
+        source.schema = override_keys(keys, source.schema)
         if log and log.checkpoint:
             stored = log.checkpoint["batcher_state"][1]
             has_series = isinstance(stored, dict) or any(len(item) > 5 for item in stored)
@@ -258,12 +258,25 @@ class Migration:
             elif isinstance(stored, dict) and source.schema.id_columns is None:
                 roles = {name: Role.ID for name, is_id in stored["roles"]["is_id"].items() if is_id}
         stated, source.is_schema_proposed = source.schema, False
+        released_roles = dict[str, Role]()
+
+        def set_released_roles(files: Sequence[SampleFile]) -> None:
+            released_roles.update(find_released_roles(files, stated, roles))
+            source.schema = structs.replace(source.schema, columns=released_roles | source.schema.columns)
+
+        if not self._is_series:
+            source.before_proposal = set_released_roles
         source.schema = structs.replace(stated, columns=roles | stated.columns)
         try:
             source.prepare_schema()
         except SchemaError:
             source.schema = stated
+            roles.clear()
+            released_roles.clear()
             source.prepare_schema()
+        source.before_proposal, properties = lambda _: None, self._state.properties
+        keys = structs.replace(keys, columns=released_roles | keys.columns)  # They outlast the state file.
+        properties.stated_keys = extend_history((), override_keys(keys, properties.stated_keys[-1]))
 
     def _compare_batches(self, batcher: RowBatcher) -> None:
         """Without a read log, the job confirms the batches of the files in their present order."""

@@ -103,6 +103,12 @@ def is_date(cell: str) -> bool:
     return parsed is not None and (not parsed[1] or is_zone(parsed[1]))
 
 
+def has_non_english_month(cell: str) -> bool:
+    matches = (pattern.fullmatch(cell) for pattern in _COMMON_DATES + _OTHER_DATES)
+    month = next((match["month"].lower() for match in matches if match), "")
+    return month in _MONTH_NUMBERS and month not in _MONTH_NAMES
+
+
 def has_time_part(cell: str, part: Literal["hour", "zone"]) -> bool:
     date = split_date(cell, "dmy")
     clock = date and _CLOCK_AND_ZONE.fullmatch(date.rest)

@@ -48,9 +48,7 @@ def mark_fillers(
     try:
         return match_cells(records.texts, "|".join(f"(?:{item})" for item in (pattern, *(skip_lines or ()))))
     except pa.ArrowInvalid as error:
-        raise InvalidInputError(
-            f"skip_lines is {list(skip_lines or ())}, expected RE2 expressions"
-        ) from error
+        raise InvalidInputError(f"skip_lines is {skip_lines}, expected RE2 expressions") from error
 
 
 def is_empty_export(text: str) -> bool:

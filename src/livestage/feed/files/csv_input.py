@@ -44,6 +44,8 @@ class CsvInput:
         self.is_schema_proposed = options.is_schema_proposed
         self.is_scan_complete = True
         self.is_fed_earlier: Callable[[ListedFile, Collection[str]], bool] = lambda *_: False
+        self.before_proposal: Callable[[Sequence[SampleFile]], None] = lambda _: None
+        """It may set keys of `schema`."""
 
     def get_lag(self) -> Lag | None:
         """Return `None` if it is unknown. Another thread may call it."""
@@ -52,6 +54,7 @@ class CsvInput:
     def extend_schema(self, files: Sequence[SampleFile], can_wait: bool) -> bool:
         """Return `False` if the schema needs more rows, and `can_wait`."""
         try:
+            self.before_proposal(files)
             self.schema = propose_schema(
                 files, self.schema, self.notices, self.options.propose_series, self.options.earlier_columns
             )

@@ -73,7 +73,7 @@ def store_layout(schema: Schema, resolved: Layout) -> Schema:
 def _propose_row_layout(sample: LayoutSample, schema: Schema) -> Schema:
     layout, stated_roles = sample.layout, schema.columns
     roles = {
-        name: stated_roles.get(name) or (_infer_row_role(sample, name) if title else Role.IGNORE)
+        name: stated_roles.get(name) or (infer_row_role(sample, name) if title else Role.IGNORE)
         for name, title in zip(layout.names, layout.header, strict=True)
     }
     if (time_names := [n for n, role in roles.items() if role is Role.TIME]) and not layout.time_formats:
@@ -116,7 +116,7 @@ def _propose_row_times(sample: LayoutSample, schema: Schema, names: Sequence[str
     return structs.replace(layout, has_time_ranges=has_ranges, time_formats=formats)
 
 
-def _infer_row_role(sample: LayoutSample, name: str) -> Role:
+def infer_row_role(sample: LayoutSample, name: str) -> Role:
     """The reader refuses the cells that differ from most, and names the keys for both readings."""
     kinds, is_comment = sample.count_kinds(name), COMMENT_NAME.fullmatch(name) is not None
     probes = sample.list_probes(name) if TIME_NAME.fullmatch(name) else []
