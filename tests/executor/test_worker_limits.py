@@ -94,16 +94,25 @@ def test_worker_cannot_cancel_an_operator_drain(cluster, senders):
     wait_for_worker(cluster, "server-2", lambda worker: worker.role is not Role.RELEASED)
 
 
-def test_only_the_executor_has_idle_priority_by_default(tmp_path):
+def read_priorities(pid):
+    thread_ids = map(int, os.listdir(f"/proc/{pid}/task"))
+    return {(os.getpriority(os.PRIO_PROCESS, item), get_io_priority(item)) for item in thread_ids}
+
+
+def test_only_the_executor_has_idle_priority_by_default_from_its_third_step(tmp_path):
     with LocalCluster(tmp_path, create_job(), 4, stopped_nodes=["server-0"]) as cluster:
         path = cluster.get_config_path("server-0")
+        cluster.configure_worker("server-0", core_count=2)
         path.write_text(path.read_text().replace('priority = "normal"\n', ""))
         cluster.start_node("server-0")
         train_step(cluster)
         pid, executor_pid = cluster.get_pid("server-0"), find_executor(cluster, "server-0")
-        own_priority = os.getpriority(os.PRIO_PROCESS, 0), get_io_priority()
-        for process, expected in ((pid, own_priority), (executor_pid, (19, IDLE_IO_PRIORITY))):
-            assert (os.getpriority(os.PRIO_PROCESS, process), get_io_priority(process)) == expected
+        own_priorities = read_priorities(os.getpid())
+        assert read_priorities(executor_pid) == own_priorities
+        train_step(cluster)
+        train_step(cluster)
+        assert {(os.getpriority(os.PRIO_PROCESS, pid), get_io_priority(pid))} == own_priorities
+        assert read_priorities(executor_pid) == {(19, IDLE_IO_PRIORITY)}
         if (flag := Path("/proc/sys/kernel/sched_autogroup_enabled")).exists() and int(flag.read_text()):
             assert Path(f"/proc/{executor_pid}/autogroup").read_text().endswith("nice 19\n")
             assert not Path(f"/proc/{pid}/autogroup").read_text().endswith("nice 19\n")

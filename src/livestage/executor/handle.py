@@ -159,6 +159,8 @@ class ExecutorProcess:
     def __init__(self, template: ExecutorTemplate, stage: int, is_replaying: bool = False) -> None:
         """With `is_replaying`, every step is a committed one, so the fingerprint may differ."""
         self.ipc_s = 0.0
+        self.has_idle_priority = False
+        """See `Request.has_idle_priority`."""
         self._template = template
         self._decoder = msgspec.msgpack.Decoder(Reply)
         self._request_id = 0
@@ -230,10 +232,9 @@ class ExecutorProcess:
         for image_id in released_ids:
             del self._shared_images[image_id]
         external_count = max(0, len(SharedMemory.instances) - len(self._pooled_images))
-        sizes, core_count = tuple(map(len, payloads)), self._template.core_count
-        request = Request(
-            method, self._request_id, released_ids, external_count, core_count, piece_sizes=sizes, **arguments
-        )
+        arguments.update(piece_sizes=tuple(map(len, payloads)), has_idle_priority=self.has_idle_priority)
+        core_count = self._template.core_count
+        request = Request(method, self._request_id, released_ids, external_count, core_count, **arguments)
         self._request_id += 1
         self._channel.send(self._free_slots[-1], msgspec.msgpack.encode(request), payloads, descriptors)
         return self._free_slots.pop()

@@ -6,12 +6,14 @@ import threading
 from collections.abc import Callable
 
 from livestage.executor.handle import ExecutorProcess, InferenceProcessExecutor, ProcessExecutor
+from livestage.executor.priority import StepPriority
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.executors import ExecutorExitError, ModelError, TemplateRefusalError
 from livestage.protocol.inference import InferenceOptions
 from livestage.protocol.job import JobManifest
+from livestage.protocol.messages import View
 from livestage.protocol.records import Revision, StepSpec
 from livestage.protocol.revisions import Proposal, apply_revision, get_revision_number
 from livestage.protocol.state import StateImage
@@ -114,7 +116,12 @@ class TemplateInstallations:
     def create_inference_executor(
         self, revision: Revision | None, stage: int, options: InferenceOptions
     ) -> InferenceProcessExecutor:
-        return InferenceProcessExecutor(lambda: ExecutorProcess(self._get_template(revision), stage), options)
+        def start_process() -> ExecutorProcess:
+            process = ExecutorProcess(self._get_template(revision), stage)
+            process.has_idle_priority = self._has_idle_priority
+            return process
+
+        return InferenceProcessExecutor(start_process, options)
 
     def start_process(self, revision: Revision | None, stage: int) -> ExecutorProcess:
         with self._lock:
@@ -151,9 +158,7 @@ class TemplateInstallations:
     def _start_template(self, revision: Revision | None, should_fork: bool = False) -> None:
         try:
             manifest = apply_revision(self._manifest, revision)
-            self._templates[revision] = ExecutorTemplate(
-                manifest, self._core_count, should_fork=should_fork, has_idle_priority=self._has_idle_priority
-            )
+            self._templates[revision] = ExecutorTemplate(manifest, self._core_count, should_fork=should_fork)
         except LivestageError as error:
             raise TemplateRefusalError(str(error)) from error
 
@@ -161,10 +166,24 @@ class TemplateInstallations:
 class RevisedExecutor(ProcessExecutor):
     """Moves its state to another process when a step has another revision."""
 
-    def __init__(self, installations: TemplateInstallations, stage: int) -> None:
-        super().__init__(lambda: installations.start_process(self._revision, stage))
+    def __init__(
+        self,
+        installations: TemplateInstallations,
+        stage: int,
+        get_view: Callable[[], View | None] = lambda: None,
+    ) -> None:
+        """The priority stays normal while `get_view`, which the compute lane calls, returns `None`."""
+        super().__init__(functools.partial(self._start_revision_process, stage))
         self._installations = installations
         self._revision = installations.current
+        self._get_view = get_view
+        self._priority = StepPriority()
+
+    def _start_revision_process(self, stage: int) -> ExecutorProcess:
+        """A starved call is restarted as hung again and again, so a replacement keeps the idle priority."""
+        process = self._installations.start_process(self._revision, stage)
+        process.has_idle_priority = self._priority.is_idle
+        return process
 
     def prepare(self) -> None:
         self._run_with_fallback(super().prepare)
@@ -189,6 +208,9 @@ class RevisedExecutor(ProcessExecutor):
     def begin_step(self, spec: StepSpec, batch: Buffer) -> None:
         if spec.full_plan.revision != self._revision:
             self._switch_process(spec.full_plan.revision, self.capture())
+        if (view := self._get_view()) is not None:
+            self._priority.record_step(spec.step, view)
+            self._get_process().has_idle_priority = self._priority.is_idle
         super().begin_step(spec, batch)
 
     def close(self) -> None:
@@ -198,6 +220,6 @@ class RevisedExecutor(ProcessExecutor):
         release_freed_memory()
 
     def _switch_process(self, revision: Revision | None, image: StateImage) -> None:
-        self._revision = revision
+        self._revision, self._priority = revision, StepPriority()
         self.interrupt()
         super().load(image)

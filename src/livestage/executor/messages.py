@@ -65,6 +65,8 @@ class Request(Struct, frozen=True, array_like=True):
     step: int = 0
     shard: int | None = None
     """The arguments of a `select_shard` that precedes the call, unless `step` is 0."""
+    has_idle_priority: bool = False
+    """The executor lowers its priority before the call, and cannot raise it again."""
 
 
 class Failure(Struct, frozen=True, array_like=True):

@@ -2,13 +2,19 @@
 
 The worker and the template keep theirs. A starved thread of the worker would hold the GIL, and so stop the
 heartbeats. A starved template would be replaced as hung. An executor shares no lock with either.
+
+Without privileges, a process cannot raise its priority again. So an executor starts with the worker's,
+and lowers it once, when `StepPriority` says that its bounded work has ended.
 """
 
 import contextlib
+import functools
+import math
 import os
 import time
 from pathlib import Path
 
+from livestage.protocol.messages import View
 from livestage.storage.io_priority import IDLE_IO_PRIORITY, set_io_priority
 
 MAX_NICENESS = 19
@@ -18,11 +24,32 @@ _AUTOGROUP_RETRY_INTERVAL_S = 0.02
 _AUTOGROUP_ATTEMPT_COUNT = 100
 
 
+class StepPriority:
+    """Ends the normal priority after the steps that were committed at the first step, and two new ones.
+
+    The first has the lazy imports and the audits, and the second can overlap it. The limit follows the head
+    only while commits or a drain's deadline wait for the learner, since another catch-up can last forever.
+    """
+
+    def __init__(self) -> None:
+        self.is_idle = False
+        self._last_normal_step = math.inf
+
+    def record_step(self, step: int, view: View) -> None:
+        is_awaited = not view.is_holder and (view.is_urgent or view.drain_time_left_s is not None)
+        if is_awaited or self._last_normal_step == math.inf:
+            self._last_normal_step = max(step, view.head + 1) + 1
+        self.is_idle |= step > self._last_normal_step
+
+
+@functools.cache
 def yield_to_other_processes() -> None:
-    """Let the calling thread, and those that it starts, get 1.4% of a contended core and an idle disk."""
-    os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    os.setpriority(os.PRIO_PROCESS, 0, MAX_NICENESS)
-    set_io_priority(IDLE_IO_PRIORITY)
+    """Let this process's threads get 1.4% of a contended core and an idle disk. Later calls do nothing."""
+    for thread_id in map(int, os.listdir("/proc/self/task")):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setscheduler(thread_id, os.SCHED_BATCH, os.sched_param(0))
+            os.setpriority(os.PRIO_PROCESS, thread_id, MAX_NICENESS)
+            set_io_priority(IDLE_IO_PRIORITY, thread_id)
     with contextlib.suppress(OSError):  # The kernel can lack autogroups, or /proc can be read-only.
         if Path("/proc/sys/kernel/sched_autogroup_enabled").read_text().strip() == "1":
             _create_idle_autogroup()

@@ -25,7 +25,7 @@ from livestage.executor.activation_reserve import ActivationReserve
 from livestage.executor.channel import Channel, ChannelClosedError, Envelope
 from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_worker_signals
 from livestage.executor.messages import PRESERVED_ERRORS, Failure, ImageReference, Reply, Request
-from livestage.executor.priority import yield_to_training
+from livestage.executor.priority import yield_to_other_processes, yield_to_training
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError
 from livestage.protocol.executors import TemplateRefusalError
@@ -95,6 +95,8 @@ class _StageServer:
         if is_preempted:
             return Reply(is_preempted=True), b"", []
         try:
+            if request.has_idle_priority:
+                yield_to_other_processes()
             if request.core_count != get_core_count():
                 activate_profile(request.core_count)
             reply, payload, descriptors = self._call_method(request, envelope)

@@ -63,7 +63,6 @@ class ExecutorTemplate:
         *,
         should_fork: bool = False,
         should_restart: bool = True,
-        has_idle_priority: bool = False,
     ) -> None:
         """`should_fork` shares the caller's imports with the first process, if its hash seed fits the job.
 
@@ -74,7 +73,6 @@ class ExecutorTemplate:
         self._manifest = manifest
         self.core_count = core_count
         """A change applies to each executor from its next call."""
-        self._has_idle_priority = has_idle_priority
         self._lock = threading.Lock()
         self._exit_code: int | None = None
         self._result = b""
@@ -120,8 +118,7 @@ class ExecutorTemplate:
                 self._replace_process()
             self._first_request_time = min(self._first_request_time, time.monotonic())
             with contextlib.suppress(ConnectionError):  # The executor's first call reports the exit.
-                request = b"%d %d %d" % (stage, is_replaying, self._has_idle_priority)
-                socket.send_fds(self._control, [request], descriptors)
+                socket.send_fds(self._control, [b"%d %d" % (stage, is_replaying)], descriptors)
 
     def close(self) -> None:
         """Kill the process, and with it all its executors."""

@@ -22,7 +22,6 @@ from livestage.compute.numerics import activate_profile
 from livestage.executor.channel import Channel, receive_packet, send_exit_code
 from livestage.executor.lifetime import STACK_DUMP_SIGNAL, fork_child, ignore_worker_signals, run_as_child
 from livestage.executor.messages import PING
-from livestage.executor.priority import yield_to_other_processes
 from livestage.executor.stage_process import run_executor
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import COMPUTE_VERSION, JobManifest
@@ -79,8 +78,8 @@ class _Supervisor:
                 if packet == PING:
                     self._control.send(PING)
                 else:
-                    stage, is_replaying, has_idle_priority = map(int, packet.split())
-                    self._start_child(stage, bool(is_replaying), bool(has_idle_priority), *descriptors)
+                    stage, is_replaying = map(int, packet.split())
+                    self._start_child(stage, bool(is_replaying), *descriptors)
 
     def _wait_for_events(self, wakeup_reader: int) -> set[int]:
         poller, timeout_ms = select.poll(), None
@@ -108,7 +107,6 @@ class _Supervisor:
         self,
         stage: int,
         is_replaying: bool,
-        has_idle_priority: bool,
         socket_descriptor: int,
         buffer_descriptor: int,
         stack_writer: int,
@@ -121,8 +119,6 @@ class _Supervisor:
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             for other in (self._control, *(child.connection for child in self._children.values())):
                 other.close()
-            if has_idle_priority:
-                yield_to_other_processes()
             self._run_executor(stage, is_replaying, Channel(connection, buffer_descriptor), stack_writer)
 
         self._children[fork_child(run_child)] = _Child(connection)

@@ -106,9 +106,19 @@ class WorkerConfig(NodeConfig, frozen=True, kw_only=True):
     needs the default. See journal/restart-time.md.
     """
     priority: Priority = "idle"
-    """Of the executors and of checkpoint writes, against other processes. See journal/giving-way.md."""
+    """Of steady passes and of checkpoint writes, against other processes. See journal/giving-way.md."""
     dscp: Dscp = 0
+    """Lets routers queue the worker's packets behind the radio workload's.
+
+    It is off because each network has its own classes, and one without bandwidth would drop heartbeats too.
+    Set it if a shared link has a low-priority class with a guaranteed share. See journal/giving-way.md.
+    """
     unavailable_hours: tuple[str, ...] = ()
+    """The worker drains before each period, so it then takes nothing from the server and slows no step.
+
+    It is off because busy hours differ by site, and each period costs a copy of the stage. Set it if the
+    server's other work leaves no idle CPU time at known hours. See journal/giving-way.md.
+    """
     time_zone: str | None = None
     drain_lead_s: DrainLead | None = None
     """How long before `unavailable_hours` the drain starts. By default, from the size of the state."""

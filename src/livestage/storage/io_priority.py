@@ -1,4 +1,4 @@
-"""The calling thread's priority in the kernel's I/O scheduler."""
+"""A thread's priority in the kernel's I/O scheduler. `thread_id` 0 is the calling thread."""
 
 import contextlib
 from collections.abc import Iterator
@@ -15,9 +15,9 @@ def get_io_priority(thread_id: int = 0) -> int:
     return call_libc("syscall", _GET_SYSTEM_CALL, _WHO_THREAD, thread_id)
 
 
-def set_io_priority(priority: int) -> None:
+def set_io_priority(priority: int, thread_id: int = 0) -> None:
     with contextlib.suppress(OSError):  # A seccomp filter can refuse it.
-        call_libc("syscall", _SET_SYSTEM_CALL, _WHO_THREAD, 0, priority)
+        call_libc("syscall", _SET_SYSTEM_CALL, _WHO_THREAD, thread_id, priority)
 
 
 @contextlib.contextmanager

@@ -104,12 +104,12 @@ async def _serve(
     environment.set_traffic_limits(config.max_bandwidth_mbps, config.dscp)
     port = environment.listen(config.address, config.listen_host)  # It differs for the port 0.
     config = reloader.config = replace(config, address=f"{config.address.rpartition(':')[0]}:{port}")
-    create_executor = partial(RevisedExecutor, installations)
-    queue = CallQueue(environment)
-    background_files = BackgroundFileSystem(
-        Path(config.data_directory), queue.executor_idle, config.priority == "idle"
+    queue, is_idle = CallQueue(environment), config.priority == "idle"
+    create_executor = partial(
+        RevisedExecutor, installations, get_view=lambda: worker.machine.view if is_idle else None
     )
-    worker = Worker(
+    background_files = BackgroundFileSystem(Path(config.data_directory), queue.executor_idle, is_idle)
+    worker: Worker = Worker(
         environment,
         file_system,
         manifest,

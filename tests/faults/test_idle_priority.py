@@ -1,0 +1,66 @@
+"""P4 on a server with the default `priority`, which a `LocalCluster` replaces, and a busy competitor."""
+
+import contextlib
+import os
+import subprocess
+import sys
+from functools import partial
+
+import pytest
+
+from livestage.executor.lifetime import exit_with_parent
+from livestage.executor.priority import MAX_NICENESS
+from livestage.testbed.checking.checker import RECOVERY_LIMIT_S
+from tests.executor.processes import list_children
+from tests.faults.harness import DRAIN_DEADLINE_S, run_fault_test
+
+pytestmark = pytest.mark.cluster
+
+
+@contextlib.contextmanager
+def run_competitor(core):
+    command, set_lifetime = [sys.executable, "-c", "while True: pass"], partial(exit_with_parent, os.getpid())
+    with subprocess.Popen(command, start_new_session=True, preexec_fn=set_lifetime) as process:
+        try:
+            os.sched_setaffinity(process.pid, [core])
+            yield
+        finally:
+            process.kill()
+
+
+def start_on_core(run, name, core):
+    run.start_nodes([name])
+    pid = run.cluster.get_pid(name)
+    os.sched_setaffinity(pid, [core])
+    os.sched_setaffinity(run.wait_until(lambda: list_children(pid), "the template")[0], [core])
+
+
+def wait_for_idle_executor(run, name):
+    (template_pid,) = list_children(run.cluster.get_pid(name))
+
+    def list_nicenesses():
+        return [os.getpriority(os.PRIO_PROCESS, pid) for pid in list_children(template_pid)]
+
+    run.wait_until(lambda: list_nicenesses() == [MAX_NICENESS], "the idle priority")
+
+
+def test_busy_server_takes_over_a_drained_stage_and_returns_after_a_crash(tmp_path):
+    """Every commit after the drain needs that server. With `--sharded`, it computes both shards."""
+
+    def run_body(run):
+        run.wait_for_steady_state()
+        (name,), core = run.stopped_nodes, max(os.sched_getaffinity(0))
+        run.cluster.configure_worker(name, priority="idle")
+        with run_competitor(core), run.record_fault([name], "impaired"):
+            start_on_core(run, name, core)
+            run.wait_until(lambda: name in run.get_spares(), "the spare")
+            leaver = run.get_holders(0)[0]
+            run.client.drain_worker(leaver, DRAIN_DEADLINE_S)
+            run.client.wait_for_release([leaver], RECOVERY_LIMIT_S)
+            wait_for_idle_executor(run, name)
+            crash_s = run.kill_nodes([name])
+            start_on_core(run, name, core)
+            run.wait_for_commits(crash_s)
+            wait_for_idle_executor(run, name)
+
+    run_fault_test(tmp_path, run_body, stage_count=1, has_exact_holders=True, stopped_count=1)
