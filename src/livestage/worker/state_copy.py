@@ -270,7 +270,9 @@ class StateCopy:
 
     def _can_switch_freely(self, view: View) -> bool:
         """A switch discards the chunks, and gains nothing if the learner's own link is the limit."""
-        return self.get_remaining_bytes() >= self._context.state_bytes and not _is_awaited(view)
+        download = self._download
+        has_chunks = download is not None and download.remaining_bytes < download.descriptor.size
+        return not has_chunks and not _is_awaited(view)
 
     def _keep_progress(self, view: View) -> None:
         """A deferred copy keeps its version pinned, unless it has few chunks and the head has advanced."""
