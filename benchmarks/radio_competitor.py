@@ -8,6 +8,7 @@ One worker shares `--cores` cores with one competitor on each, and the other nod
 
 import argparse
 import contextlib
+import itertools
 import os
 import re
 import subprocess
@@ -89,6 +90,7 @@ def measure_priority(options, priority):
         model="livestage.forecasting.model:TrafficForecaster",
         stage_count=1,
         holders_per_stage=options.holders,
+        data_parallel_size=options.shards,
         options={
             "width": 512,
             "attention_width": 512,
@@ -115,12 +117,13 @@ def measure_priority(options, priority):
         stack.callback(
             stack.enter_context(start_process(options, command, cores, worker_cgroup, stderr=log)).kill
         )
-        statuses = []
+        statuses, commit_times = [], {}
 
         def feed_batches():
             submitted_count = 0
             while not is_done.wait(0.05):
                 statuses.append(status := cluster.client.get_status())
+                commit_times.setdefault(status.head, time.monotonic())
                 while submitted_count < status.head + 4:
                     submitted_count += 1
                     cluster.client.submit_batch(batch, "feed", submitted_count)
@@ -133,10 +136,12 @@ def measure_priority(options, priority):
         loss = 1 - measure_competitors(options, cores, radio_cgroup) / alone_s
         samples = list(statuses)
         cluster.wait_for_step(samples[-1].head + 2, 120)
+        times = [time_s for step, time_s in list(commit_times.items()) if step >= samples[0].head]
         workers = [worker for status in samples for worker in status.workers if worker.name == WORKER_NAME]
         print(
             f"priority {priority}: the competitor loses {loss:.1%}, "
             f"{samples[-1].head - samples[0].head} steps in {options.seconds:g} s, "
+            f"longest step {max(end - start for start, end in itertools.pairwise(times)):.1f} s, "
             f"worker live in {sum(worker.is_live for worker in workers)} of {len(workers)} samples, "
             f"roles {sorted({worker.role.value for worker in workers})}, "
             f"halts {sum(status.halt is not None for status in samples)}",
@@ -151,6 +156,7 @@ def main():
     parser.add_argument("--priorities", nargs="+", default=["normal", "idle"] * 3)
     parser.add_argument("--cores", type=int, default=1)
     parser.add_argument("--holders", type=int, default=2, help="With 2, every commit needs the worker.")
+    parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=10)
     options = parser.parse_args()
     options.all_cores = sorted(os.sched_getaffinity(0))

@@ -1,10 +1,13 @@
-"""The step from which an executor has idle priority."""
+"""The step from which an executor has idle priority, and the detection of its starvation."""
 
+import subprocess
 from unittest.mock import Mock
 
 import pytest
 
 from livestage.executor.priority import StepPriority
+from livestage.executor.starvation import StarvationMeter
+from tests.executor.processes import get_state, wait_until
 
 FIRST_HEAD, LAST_HEAD = 10, 20
 
@@ -33,3 +36,22 @@ def find_first_idle_step(**fields):
 )
 def test_only_an_awaited_learner_follows_the_head_with_normal_priority(fields, expected_step):
     assert find_first_idle_step(**fields) == expected_step
+
+
+@pytest.mark.parametrize(
+    ("command", "state", "expected"),
+    [(["sh", "-c", "while :; do :; done"], "R", True), (["sleep", "100"], "S", False)],
+)
+def test_only_a_runnable_process_without_cpu_time_is_starved(command, state, expected):
+    """The samples claim to be an hour apart, so the process has had almost none of that time."""
+    meter = StarvationMeter()
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: get_state(process.pid) == state)
+            assert not meter.detect_starvation(process.pid, 0.0)
+            assert meter.detect_starvation(process.pid, 3600.0) is expected
+            assert not meter.detect_starvation(0, 7200.0)
+            assert not meter.detect_starvation(process.pid, 10800.0)
+        finally:
+            process.kill()
+    assert not meter.detect_starvation(process.pid, 14400.0)

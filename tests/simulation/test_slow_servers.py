@@ -10,8 +10,11 @@ import pytest
 
 from livestage.coordinator import shard_votes
 from livestage.coordinator.leader.assignments import Assignments
+from livestage.protocol.environment import Lane
 from livestage.protocol.messages import SUM_SHARD, GradientPayload
 from livestage.protocol.shards import StageAssignment
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.worker.actions import StarvationChanged
 from livestage.worker.gradient_fetcher import GradientFetcher
 from livestage.worker.speed_meter import SpeedMeter
 from tests.simulation.mutation import Substitution, mutate
@@ -74,6 +77,30 @@ def check_slow_holder_loses_its_shard(resource: str, holder_count: int) -> None:
 @pytest.mark.parametrize("resource", ["cpu", "link_rate", "link_delay"])
 def test_slow_holder_costs_no_more_than_its_absence(resource: str, holder_count: int) -> None:
     check_slow_holder_loses_its_shard(resource, holder_count)
+
+
+def starve_executor(node: Node) -> None:
+    """Like `StarvationMeter`, report it after three ticks of calls, and only until the executor is idle."""
+
+    def report_starvation(tick_count: int) -> None:
+        tick_count = tick_count + 1 if node.process.lanes[Lane.COMPUTE] else 0
+        node.process.machine.handle_event(StarvationChanged(tick_count > 3))
+        node.scheduler.call_later(TIMEOUTS.tick_s, report_starvation, tick_count)
+
+    node.compute_slowdown = 70.0
+    report_starvation(0)
+
+
+def measure_longest_step(inject_fault: Callable[[Node], None], holder_count: int) -> float:
+    with start_fleet(holder_count) as simulation:
+        inject_fault(get_sources(simulation)[0])
+        return max(run_steps(simulation, 1) for _ in range(4))
+
+
+@pytest.mark.parametrize("holder_count", [3, 5])
+def test_starved_holder_costs_no_more_than_a_frozen_one(holder_count: int) -> None:
+    frozen_s = measure_longest_step(lambda node: node.process.pause(), holder_count)
+    assert measure_longest_step(starve_executor, holder_count) < frozen_s + TIMEOUTS.lag_s
 
 
 def test_holder_that_is_fast_again_gets_a_shard_back() -> None:

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 from livestage.executor.channel import SLOT_COUNT
 from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.protocol.environment import Lane
-from livestage.protocol.executors import CallTimes, QueuedTask
+from livestage.protocol.executors import CallTimes, QueuedTask, SupervisedExecutor
 from livestage.transport.environment import AsyncioEnvironment
 
 MAX_PAYLOAD_BYTES = 8 << 20
@@ -43,6 +43,7 @@ class CallQueue:
         self._sent: deque[_SentTask] = deque()
         self._process: ExecutorProcess | None = None
         """The process whose channel the event loop reads. It is `None` while the lane has a task."""
+        self._last_executor: SupervisedExecutor | None = None
         self._lane_task_count = 0
         self._last_end_time = 0.0
         # A socket wakes its reader on the writer's core, where the event loop would preempt the executor's
@@ -51,9 +52,16 @@ class CallQueue:
 
     def submit(self, task: QueuedTask) -> None:
         self.executor_idle.clear()
+        self._last_executor = task.executor
         self._waiting.append(task)
         self._preempt_calls()
         self._start_tasks()
+
+    def get_busy_pid(self) -> int:
+        """Return the id of the executor's process while it has a task, or 0."""
+        executor = None if self.executor_idle.is_set() else self._last_executor
+        process = executor.get_running_process() if isinstance(executor, ProcessExecutor) else None
+        return 0 if process is None else process.pid
 
     def _preempt_calls(self) -> None:
         if self._process is not None:

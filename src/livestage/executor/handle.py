@@ -159,6 +159,8 @@ class ExecutorProcess:
     def __init__(self, template: ExecutorTemplate, stage: int, is_replaying: bool = False) -> None:
         """With `is_replaying`, every step is a committed one, so the fingerprint may differ."""
         self.ipc_s = 0.0
+        self.pid = 0
+        """Known from the first reply."""
         self.has_idle_priority = False
         """See `Request.has_idle_priority`."""
         self._template = template
@@ -278,6 +280,7 @@ class ExecutorProcess:
                 raise ExecutorExitError(self._record_exit())
             self.ipc_s += time.monotonic() - start_time - (received[0].end_time - received[0].start_time)
         reply, envelope = received
+        self.pid = reply.pid
         if reply.failure is not None:
             if reply.failure.type_name == TemplateRefusalError.__name__:
                 self.interrupt()

@@ -85,3 +85,5 @@ class Reply(Struct, frozen=True, array_like=True):
     """With `start_time`, when the executor ran the call, on the monotonic clock."""
     is_preempted: bool = False
     """The call did not run."""
+    pid: int = 0
+    """The executor's."""

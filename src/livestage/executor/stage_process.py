@@ -60,11 +60,12 @@ def run_executor(
         Path("/proc/self/oom_score_adj").write_text(str(_MAX_OOM_SCORE_ADJUSTMENT))
     retain_freed_memory()
     server = _StageServer(manifest, None if is_replaying else refusal, stage, is_replaying)
+    pid = os.getpid()
     with contextlib.suppress(ChannelClosedError):
         while True:
             envelope, start_time = channel.receive(), time.monotonic()
             reply, payload, descriptors = server.handle_request(envelope, channel.is_preempted(envelope.slot))
-            reply = msgspec.structs.replace(reply, start_time=start_time, end_time=time.monotonic())
+            reply = msgspec.structs.replace(reply, start_time=start_time, end_time=time.monotonic(), pid=pid)
             channel.send(envelope.slot, msgspec.msgpack.encode(reply), [payload], descriptors)
 
 

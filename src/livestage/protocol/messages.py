@@ -189,6 +189,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """That of the newest witness whose write has not ended."""
     has_missed_view: bool = False
     """A `ViewDelta` since the last view did not apply to it."""
+    is_starved: bool = False
+    """Other processes have kept the executor from the CPU for `TIMEOUTS.lag_s`."""
 
 
 class ReportRevocations(Message, frozen=True):

@@ -108,11 +108,18 @@ class ImageCorrupted(NamedTuple):
     detail: str
 
 
+class StarvationChanged(NamedTuple):
+    is_starved: bool
+    """See `Heartbeat.is_starved`."""
+
+
 class Ticked:
     """Occurs every `TIMEOUTS.tick_s` while the process runs."""
 
 
-Event = MessageReceived | TaskFinished | TimerFired | DrainRequested | ImageCorrupted | Ticked
+Event = (
+    MessageReceived | TaskFinished | TimerFired | DrainRequested | ImageCorrupted | StarvationChanged | Ticked
+)
 
 # Actions. A `Task` is one too.
 

@@ -194,6 +194,8 @@ class WorkerMachine:
                 callback()
             case actions.DrainRequested(reason, timeout_s):
                 self._update_drain(reason, timeout_s)
+            case actions.StarvationChanged(is_starved):
+                self._report.is_starved = is_starved
             case actions.ImageCorrupted(version, detail):
                 self._report.record_corruption(detail)
                 if self.session is not None:
@@ -404,6 +406,7 @@ class WorkerMachine:
             self._readiness.neighbors.reached_holders,
             self._dials.results,
             self._has_missed_view,
+            self._report.is_starved,
             self._split.staged_image,
         )
         if state != self._reported_state:
@@ -449,6 +452,7 @@ class WorkerMachine:
             has_reached_neighbors=session is not None and session.has_reached_neighbors(),
             has_silent_gradient_source=session is not None and session.has_silent_gradient_source(),
             is_computing=self._outbox.get_running_task(Lane.COMPUTE) is not None,
+            is_starved=report.is_starved,
             slow_step=session.stepper.watchdog.slow_step if session else 0,
             hung_step=session.stepper.watchdog.hung_step if session else 0,
             link_mbps=session.get_link_mbps() if session else None,

@@ -17,16 +17,19 @@ from msgspec.structs import replace
 from livestage.executor.call_queue import CallQueue
 from livestage.executor.installations import RevisedExecutor, TemplateInstallations
 from livestage.executor.startup_drain import StartupDrain
+from livestage.executor.starvation import StarvationMeter
 from livestage.protocol.config_files import load_manifest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import WorkerConfig
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.background_files import BackgroundFileSystem
 from livestage.storage.files import LocalFileSystem, lock_directory
 from livestage.storage.memory import retain_freed_memory
 from livestage.storage.revision_file import read_revision, write_revision
 from livestage.storage.unavailable_hours import UnavailableHours
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
+from livestage.worker.actions import StarvationChanged
 from livestage.worker.driver import Worker
 from livestage.worker.limits import ConfigReloader, find_disk_limit_problem, resolve_core_count
 
@@ -87,6 +90,15 @@ def _read_process_start_time() -> float:
         if tick_count := int(fields[_START_TIME_INDEX]):
             uptime_s = time.clock_gettime(time.CLOCK_BOOTTIME) - (tick_count + 1) / os.sysconf("SC_CLK_TCK")
     return time.monotonic() - max(0.0, uptime_s)
+
+
+async def _report_starvation(worker: Worker, environment: AsyncioEnvironment, queue: CallQueue) -> None:
+    meter, was_starved = StarvationMeter(), False
+    while True:
+        await asyncio.sleep(TIMEOUTS.tick_s)
+        if meter.detect_starvation(queue.get_busy_pid(), time.monotonic()) != was_starved:
+            was_starved = not was_starved
+            environment.run_callback(worker.handle_event, StarvationChanged(was_starved))
 
 
 async def _serve(
@@ -156,6 +168,8 @@ async def _serve(
         if remaining_drain_s is not None:
             start_drain(remaining_drain_s)
         tasks += [asyncio.create_task(service(worker, environment)) for service in services]
+        if is_idle:
+            tasks.append(asyncio.create_task(_report_starvation(worker, environment, queue)))
         tasks.append(asyncio.create_task(serve_reloads()))
         tasks.append(asyncio.create_task(wait_for_drain()))
         for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:

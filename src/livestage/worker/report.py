@@ -22,6 +22,7 @@ class Report:
         self.refusal = refusal
         self.counters = WorkerCounters()
         self.last_corruption: str | None = None
+        self.is_starved = False
         self._outbox = outbox
         self._disk_errors: dict[FileKind, str] = {}
 

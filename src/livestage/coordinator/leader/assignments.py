@@ -36,8 +36,8 @@ class _StageWork:
 
     planned: StageAssignment
     current: StageAssignment
-    cut_off_holders: set[str] = field(default_factory=set)
-    """Those that have reported in this step that their inputs do not arrive."""
+    blocked_holders: set[str] = field(default_factory=set)
+    """Those that have reported in this step that their inputs do not arrive, or that they are starved."""
     is_overdue: bool = False
     """It then keeps its further holders, also once their votes have confirmed every shard."""
     had_one_holder: bool = False
@@ -320,8 +320,10 @@ class Assignments:
         job, stage = self._context.job, self._fleet.stages[index]
         counts: list[int] = [job.computations_per_shard] * len(work.planned.sources)
         if is_next_step:
-            work.cut_off_holders.update(
-                w.member.name for w in holders if w.report is not None and w.report.is_waiting_for_input
+            work.blocked_holders.update(
+                w.member.name
+                for w in holders
+                if w.report and (w.report.is_waiting_for_input or w.report.is_starved)
             )
             for shard in self._find_overdue_groups(index) if self._overdue_count else ():
                 counts[shard] += self._overdue_count
@@ -333,7 +335,7 @@ class Assignments:
                 counts = [max(count, job.computations_per_shard + 1) for count in counts]
         if is_partly_reached := index in self.partly_reached_stages:
             counts = [max(count, count_hosts(holders)) for count in counts]
-        connected = [w for w in holders if w.member.name not in work.cut_off_holders]
+        connected = [w for w in holders if w.member.name not in work.blocked_holders]
         names = [worker.member.name for worker in _prefer_holders(holders, connected)]
         # A fault in an earlier step must not keep a holder from work that this step lacks holders for.
         preferred, hosts = [name for name in names if not self.is_avoided(name)], stage.get_hosts()

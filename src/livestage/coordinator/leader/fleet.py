@@ -36,6 +36,7 @@ _get_urgent_fields = operator.attrgetter(
     "disk_error",
     "is_disk_stalled",
     "is_waiting_for_input",
+    "is_starved",
     "has_reached_neighbors",
     "slow_step",
     "hung_step",
