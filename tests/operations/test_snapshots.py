@@ -14,6 +14,7 @@ from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.health import ConditionKind
 from livestage.protocol.status import JobState
+from livestage.replay.recovery import rebuild_states
 from livestage.storage.log import LogReader
 from livestage.testbed import linux
 from livestage.testbed.cluster import LocalCluster
@@ -45,6 +46,17 @@ def download_steps(client, directory, last_step=None):
     download_replay_inputs(client, directory, last_step, None, lambda *_: None)
     log = LogReader.open_directory(directory)
     return [entry.record.step for entry in log.iterate_entries()]
+
+
+def test_replay_from_a_snapshot_of_a_rollback_to_step_0_needs_no_earlier_step(tmp_path):
+    """That snapshot has the initial digests, and a trimmed log has no replay from step 0."""
+    with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
+        commit_batches(cluster.client, 2)
+        run_command("rollback", "--to-step", 0, "--yes", cluster=cluster)
+        assert cluster.client.export_snapshot(snapshot := tmp_path / "snapshot", full_state=True) == 3
+        commit_batches(cluster.client, 1)
+        result = rebuild_states(cluster.client, None, snapshot, tmp_path, lambda *_: None)
+        assert (result.origin_step, result.step) == (3, 4)
 
 
 def test_default_job_recovers_from_a_snapshot_after_losing_a_stage_and_a_coordinator(tmp_path):

@@ -16,7 +16,7 @@ from livestage.protocol.status import ClusterStatus
 from livestage.protocol.text import format_size
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.log import LogWriter
-from livestage.storage.snapshot_check import check_snapshot, read_snapshot_step
+from livestage.storage.snapshot_check import SnapshotSummary, check_snapshot, read_snapshot_step
 from livestage.storage.snapshots import INITIAL_SNAPSHOT_FILE, SnapshotReader
 
 _SNAPSHOT_FILE = "origin.safetensors"
@@ -59,7 +59,7 @@ def download_replay_inputs(
     last_step = max(log.head, status.head) if last_step is None else last_step
     snapshot, origin_step, problems = from_snapshot, 0, list[str]()
     if from_snapshot is not None:
-        origin_step = _read_origin_step(from_snapshot, manifest)
+        origin_step = _read_origin_step(client, from_snapshot, manifest, range(log.first_step, last_step + 1))
         if not (log.first_step <= max(1, origin_step) and origin_step <= last_step):
             raise InvalidInputError(
                 f"snapshot {str(from_snapshot)!r} has step {origin_step}, "
@@ -94,10 +94,14 @@ def download_replay_inputs(
     return snapshot
 
 
-def _read_origin_step(path: Path, manifest: JobManifest) -> int:
+def _read_origin_step(client: ApiClient, path: Path, manifest: JobManifest, steps: range) -> int:
+    """An initial snapshot has another job's step. A rollback to step 0 gives a later step its digests."""
     with SnapshotReader(path) as reader:
-        digests = reader.get_state_digests()
-    return 0 if manifest.can_start_from(digests) else read_snapshot_step(path)
+        summary = SnapshotSummary(reader.step or 0, reader.get_state_digests())
+    record = client.get_commit_record(summary.step) if summary.step in steps else None
+    if record is not None and summary.matches_record(record):
+        return summary.step
+    return 0 if manifest.can_start_from(summary.state_digests) else read_snapshot_step(path)
 
 
 def download_snapshot(client: ApiClient, location: SnapshotLocation, path: Path) -> None:
