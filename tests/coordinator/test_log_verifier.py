@@ -12,6 +12,7 @@ from livestage.coordinator.errors import SequenceConflictError, UnavailableError
 from livestage.coordinator.health import _check_coordinators
 from livestage.coordinator.readiness import STALLED_DISK_PROBLEM
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.health import ConditionKind
 from livestage.protocol.messages import Heartbeat
 from livestage.protocol.records import ControlKind
 from livestage.storage.log import LOG_DIRECTORY
@@ -161,6 +162,15 @@ def test_abandoned_coordinator_serves_no_record_after_many_terms(fleet: StoppedF
     fleet.cluster.start_node(abandoned)
     fleet.simulation.scheduler.run_for(10)
     assert_log_is_withheld(fleet, abandoned)
+
+
+def test_status_names_an_abandoned_coordinator_instead_of_a_refill(fleet: StoppedFleet) -> None:
+    abandoned = fleet.fork_history("old")
+    assert call_method(fleet.simulation, "choose_own_history", node=fleet.cluster.coordinators[0]) is None
+    fleet.simulation.scheduler.run_for(10)
+    conditions = [item for item in fleet.get_status().conditions if abandoned.name in item.message]
+    assert [item.kind for item in conditions] == [ConditionKind.COORDINATOR_DISK_PROBLEM]
+    assert "another history" in conditions[0].message and "carry-over" in conditions[0].advice
 
 
 def test_running_coordinator_serves_no_record_once_it_is_abandoned(fleet: StoppedFleet) -> None:

@@ -251,7 +251,7 @@ def _check_coordinators(facts: CoordinatorFacts) -> Iterator[Condition]:
             message = f"The log of {name} is damaged in {coordinator.damaged_step_count} of its steps."
             advice = "It repairs them from its peers. If this persists, run `livestage log verify`."
             yield Condition(Kind.LOG_DAMAGED, WARNING, message, advice)
-        if coordinator.is_refilling:
+        if coordinator.is_refilling and not coordinator.has_other_history:
             message = f"{name} is refilling its log and queue, and is at step {coordinator.last_log_step}."
             advice = "Do not stop another coordinator or replace its disk until this ends."
             yield Condition(Kind.COORDINATOR_REFILLING, WARNING, message, advice)

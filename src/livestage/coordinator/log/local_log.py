@@ -102,7 +102,7 @@ class LocalLog:
     def get_status(self) -> CoordinatorStatus:
         write_problem = self._copy.write_problem or self.replica.write_problem or self.pending.write_problem
         write_problem = write_problem or self._context.disk_lane.find_problem()
-        if self._copy.is_unrecorded:
+        if self._copy.is_abandoned:
             write_problem = "its copy of the store may be of another history. Run `livestage history show`"
         if is_forked := self.verifier.is_log_forked():
             write_problem = "its log is of another history. Rename its data_directory"
@@ -116,7 +116,7 @@ class LocalLog:
             disk_problem=write_problem or self.base_snapshot.problem or self.base_snapshot.initial_problem,
             base_step=self.base_snapshot.step if self.base_snapshot.problem is None and not is_forked else 0,
             storage=self._context.storage,
-            has_other_history=is_forked or self._copy.is_unrecorded,
+            has_other_history=is_forked or self._copy.is_abandoned,
             is_writable=write_problem is None,
             unreachable_coordinators=tuple(self._peers.list_absent_peers()),
             unreachable_holders=self._unreachable_holders,
