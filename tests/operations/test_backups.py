@@ -1,5 +1,6 @@
 """`livestage backup` and `livestage restore`, on real clusters."""
 
+import asyncio
 import contextlib
 import os
 import subprocess
@@ -10,10 +11,12 @@ from msgspec.structs import replace
 from livestage.backup import catalog
 from livestage.backup.creation import create_backup
 from livestage.backup.locations import DirectoryLocation
+from livestage.coordinator.schema import StoredState
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.job import JobConfig
+from livestage.provisioning.join import JoinedWorker
 from livestage.storage.log import LogReader
 from livestage.storage.log_format import STEPS_PER_SEGMENT, TRIM_MARGIN_STEPS
 from livestage.testbed.cluster import LocalCluster
@@ -146,6 +149,31 @@ def test_restore_refuses_newer_workers_and_damage_and_can_be_repeated(tmp_path):
         assert read_json("restore", url, "--number", 1, cluster=cluster)["step"] == 2
         assert commit_batches(cluster.client, 1) == 3
         assert "use another URL" in run_command("backup", url, cluster=cluster, exit_code=1).stderr
+
+
+def test_restore_keeps_the_keys_that_joined_on_the_empty_disks(tmp_path):
+    """Otherwise a name counts as one of the fleet file, or its key is not revoked when it joins again."""
+
+    def join_names(directory, names):
+        for name in names:
+            worker = JoinedWorker(address, token_path, name, tmp_path / directory / name)
+            asyncio.run(worker.join_fleet(lambda *_, **__: None))
+        return read_settings().joined_keys
+
+    def read_settings():
+        return StoredState.decode(cluster.client.get_store_state().values).settings
+
+    with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
+        address = cluster.client.config.coordinators[0].api_address
+        commit_batches(cluster.client, 1)
+        token_path = write_token(cluster, tmp_path / "token")
+        old_keys = join_names("lost", ["absent", "replaced"])
+        run_command("backup", url := tmp_path / "backups", cluster=cluster)
+        cluster.restart_with_empty_disks()
+        new_keys = join_names("new", ["replaced", "added"])
+        run_command("restore", url, cluster=cluster)
+        settings = read_settings()
+        assert (settings.joined_keys, settings.revoked) == (old_keys | new_keys, (old_keys["replaced"],))
 
 
 def test_failed_backup_leaves_earlier_ones_and_later_ones_repair_and_expire_files(tmp_path, monkeypatch):

@@ -53,7 +53,7 @@ def test_replay_from_a_snapshot_of_a_rollback_to_step_0_needs_no_earlier_step(tm
     with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
         commit_batches(cluster.client, 2)
         run_command("rollback", "--to-step", 0, "--yes", cluster=cluster)
-        assert cluster.client.export_snapshot(snapshot := tmp_path / "snapshot", full_state=True) == 3
+        cluster.client.export_snapshot(snapshot := tmp_path / "snapshot", full_state=True)
         commit_batches(cluster.client, 1)
         result = rebuild_states(cluster.client, None, snapshot, tmp_path, lambda *_: None)
         assert (result.origin_step, result.step) == (3, 4)

@@ -196,8 +196,8 @@ def _create_values(client: Client, backup: Backup, reports: Reports) -> dict[str
     values, state = dict(backup.values), backup.state
     term = 1 + max(state.term, *(report.term for report in reports.values()))
     values[schema.TERM_KEY] = schema.encode_value(schema.Leadership(term))
-    base_step = backup.base_snapshot.last_step if backup.base_snapshot else state.settings.base_step
-    settings = replace(state.settings, backup=backup.record, base_step=base_step)
+    base_step = backup.base_snapshot.last_step if backup.base_snapshot else 0
+    settings = replace(_merge_credentials(state.settings, reports), backup=backup.record, base_step=base_step)
     values[schema.SETTINGS_KEY] = schema.encode_value(settings)
     endpoints = client.config.coordinators
     if schema.COORDINATORS_KEY in values or any(
@@ -217,6 +217,19 @@ def _create_values(client: Client, backup: Backup, reports: Reports) -> dict[str
     )
     values[schema.TRANSACTION_KEY] = schema.encode_value(add_checksum(lineage, hash_entries(values)))
     return values
+
+
+def _merge_credentials(settings: schema.Settings, reports: Reports) -> schema.Settings:
+    """Keep the joins and revocations of the job on the empty disks. A name's new key revokes its old one."""
+    revoked = set(settings.revoked).union(*(report.revoked for report in reports.values()))
+    keys = settings.joined_keys | {
+        name: key
+        for report in reports.values()
+        for name, key in report.joined_keys.items()
+        if key not in revoked
+    }
+    revoked |= {*settings.joined_keys.values()} - {*keys.values()}
+    return replace(settings, joined_keys=keys, revoked=tuple(sorted(revoked)))
 
 
 def _wait_for_lost_stages(client: Client, backup: Backup) -> None:

@@ -69,4 +69,6 @@ def assess_restore(context: Context, node: Node, values: dict[str, bytes]) -> Re
             - {NO_WITNESS}
         ),
         coordinators=context.coordinator_set.endpoints,
+        joined_keys=state.settings.joined_keys,
+        revoked=state.settings.revoked,
     )

@@ -59,6 +59,9 @@ class RestoreReport(Struct, frozen=True, kw_only=True):
     empty_witnesses: tuple[Witness, ...]
     """Of jobs without a batch, which a fleet starts on empty disks."""
     coordinators: tuple[CoordinatorEndpoint, ...]
+    joined_keys: dict[str, str]
+    revoked: tuple[str, ...]
+    """With `joined_keys`, those of its job's settings."""
 
 
 class RestoreRequest(Struct, frozen=True):
