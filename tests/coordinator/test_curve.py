@@ -2,10 +2,17 @@
 
 import asyncio
 import itertools
+import tracemalloc
 
 import pytest
 
-from livestage.coordinator.api.curve import MAX_CURVE_POINTS, MAX_STEPS_PER_READ, Curve, select_trimmed_points
+from livestage.coordinator.api.curve import (
+    MAX_CURVE_POINTS,
+    MAX_STEP_TIMES,
+    MAX_STEPS_PER_READ,
+    Curve,
+    select_trimmed_points,
+)
 from tests.support.synthetic_log import SyntheticLog
 
 
@@ -52,3 +59,15 @@ def test_curve_covers_the_whole_run_after_each_trim():
     # A trim beyond the summary leaves a gap, and the curve then starts with the log.
     assert select_trimmed_points(stored, 1, 20_000) == []
     assert asyncio.run(curve.extend_summary(stored, 20_000, 21_000))[0].step == 20_000
+
+
+def test_step_times_use_constant_memory_and_the_newest_remain():
+    curve, head = Curve(SyntheticLog(1).read_commits), MAX_STEP_TIMES + 2
+    tracemalloc.start()
+    for step in range(1, head + 1):
+        curve.record_step_time(step, step / 1000)
+    allocated_bytes = tracemalloc.get_traced_memory()[0]
+    tracemalloc.stop()
+    assert allocated_bytes < MAX_STEP_TIMES
+    assert [point.max_step_s for point in asyncio.run(curve.read_points(1, 3))] == [None, None, 0.003]
+    assert asyncio.run(curve.read_points(head, head))[0].max_step_s == head / 1000

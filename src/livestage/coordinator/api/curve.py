@@ -2,7 +2,7 @@
 
 import functools
 import itertools
-from collections import OrderedDict
+from array import array
 from collections.abc import Awaitable, Callable, Sequence
 
 from livestage.protocol.history import CurvePoint
@@ -23,17 +23,21 @@ class Curve:
         self._read_commits = read_commits
         self._points: dict[tuple[int, int], CurvePoint] = {}
         """By first step and stride, the least recently used first."""
-        self._step_times_s: OrderedDict[int, float] = OrderedDict()
-        """The log has only the times of the commits, which the feed sets while the job keeps up."""
+        self._timed_steps = array("q", [0]) * MAX_STEP_TIMES
+        self._step_times_s = array("d", [0]) * MAX_STEP_TIMES
+        """Two ring buffers. The log has only the commits' times, which the feed sets if the job keeps up."""
 
     def record_step_time(self, step: int, duration_s: float) -> None:
-        self._step_times_s[step] = duration_s
-        if len(self._step_times_s) > MAX_STEP_TIMES:
-            self._step_times_s.popitem(last=False)
+        index = step % MAX_STEP_TIMES
+        self._timed_steps[index], self._step_times_s[index] = step, duration_s
+
+    def _get_step_time(self, step: int) -> float | None:
+        index = step % MAX_STEP_TIMES
+        return self._step_times_s[index] if self._timed_steps[index] == step else None
 
     async def _read_steps(self, first_step: int, last_step: int) -> list[CurvePoint]:
         records = await self._read_commits(first_step, last_step)
-        return [_create_point(record, self._step_times_s.get(record.step)) for record in records]
+        return [_create_point(record, self._get_step_time(record.step)) for record in records]
 
     async def read_points(
         self, first_step: int, head: int, trimmed: Sequence[CurvePoint] = ()
