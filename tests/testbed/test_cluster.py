@@ -230,8 +230,14 @@ def test_faults_are_injected_and_a_lost_stage_halts_the_job(tmp_path):
     assert (actions.count("deadline_kill"), actions.count("heal")) == (1, 4)
 
 
-def test_demo_migrates_survives_a_crash_and_matches_its_replay():
-    result = run_command("demo", timeout_s=SCENARIO_TIMEOUT_S)
+def test_demo_migrates_survives_a_crash_and_matches_its_replay(tmp_path):
+    result = run_command("demo", "--output", tmp_path, timeout_s=SCENARIO_TIMEOUT_S)
     for text in ("leave server-", "release server-", "kill server-", "start server-", "byte for byte"):
         assert text in result.stdout
     assert "The fleet has forecast 24 series at step" in result.stdout
+    throttle = next(
+        item for item in read_lines(tmp_path / "events.jsonl") if item["action"] == "throttle_cpu"
+    )
+    baseline_s = json.loads((tmp_path / "report.json").read_text())["baseline_step_s"]
+    assert f"Before {throttle['nodes'][0]} was slow, the median step took {baseline_s:.3f} s" in result.stdout
+    assert f"While {throttle['nodes'][0]} was slow, the median step took" in result.stdout

@@ -20,7 +20,7 @@ def run_demo(
         Path | None, typer.Option(help="Keep the report, the log and the weights here.")
     ] = None,
 ) -> None:
-    """Train the forecaster through a reclaim, a crash and a return, then forecast, replay and compare."""
+    """Train the forecaster through a slow server, a reclaim and a crash, then forecast and replay."""
     from livestage.testbed.namespaces import isolate_process
     from livestage.testbed.network import find_network_problem
     from livestage.testbed.scenarios.demo import DEMO_SCENARIO, INTRODUCTION
