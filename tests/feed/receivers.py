@@ -6,6 +6,7 @@ import numpy as np
 
 from livestage.client.errors import ConflictError
 from livestage.compute.model import PipelineModel
+from livestage.feed.cursors import list_cursors
 from livestage.feed.files.csv_input import ReadOptions
 from livestage.feed.files.identity import Declarations
 from livestage.feed.notices import Notices
@@ -54,7 +55,9 @@ class FakeCluster:
         return ProducerResponse(len(self.batches), cursor)
 
     def iterate_cursors(self):
-        return filter(None, map(read_cursor, filter(None, self.batches[self.trimmed_count :])))
+        return [
+            text for batch in filter(None, self.batches[self.trimmed_count :]) for text in list_cursors(batch)
+        ]
 
     def submit_batch(self, batch, producer, sequence, timeout_s):
         self._crash_randomly()

@@ -1,14 +1,23 @@
 """No row is lost or repeated after an inode is reused, or a header, a file or the state file is deleted."""
 
 import os
+import random
 
+import numpy as np
 import pytest
 
-from livestage.feed import used_schemas
+from livestage.feed import cursors, used_schemas
 from livestage.feed.files import access
 from livestage.feed.schema import Layout, Role
-from livestage.feed.source import SourceChangedError
+from livestage.feed.source import Position, SourceChangedError
 from livestage.feed.stated_keys import MAX_HISTORY_BYTES
+from livestage.protocol.batches import (
+    MAX_CURSOR_BYTES,
+    attach_cursor,
+    decode_batch,
+    encode_batch,
+    read_cursor,
+)
 from tests.feed.receivers import HEADER, append_text, format_rows
 from tests.feed.trials import compress_file, replace_file, wait_for_stable_signatures
 
@@ -181,7 +190,6 @@ def test_rotation_without_a_fed_part_has_the_files_of_an_edit(trial, option, sta
     assert trial.list_indices() == [*range(10), *range(20 - start, 22)]
 
 
-@pytest.mark.xfail(raises=SourceChangedError, strict=True, reason="no cursor has the other positions")
 def test_feed_continues_without_its_state_file_after_a_batch_of_many_files(trial):
     for index in range(100):
         trial.write_rows(f"{index}.csv", index, index + 1)
@@ -190,6 +198,38 @@ def test_feed_continues_without_its_state_file_after_a_batch_of_many_files(trial
     trial.write_rows("100.csv", 100, 102)
     trial.run_feed()
     assert trial.list_indices() == list(range(102))
+
+
+@pytest.mark.parametrize(
+    "later_count",
+    [2, pytest.param(0, marks=pytest.mark.xfail(raises=SourceChangedError, strict=True, reason="no room"))],
+)
+def test_positions_that_a_batch_has_no_room_for_follow_in_later_ones(trial, monkeypatch, later_count):
+    monkeypatch.setattr(cursors, "MAX_CURSOR_BYTES", 500)
+    monkeypatch.setattr(cursors, "MAX_ATTACHED_POSITIONS", 8)
+    for index in range(16):
+        trial.write_rows(f"{index:02}.csv", index, index + 1)
+    trial.run_feed(rows_per_batch=16)
+    trial.write_rows("later.csv", 16, 16 + later_count)
+    trial.run_feed()
+    trial.state_path.unlink()
+    trial.write_rows("last.csv", 16 + later_count, 20)
+    trial.run_feed()
+    assert trial.list_indices() == list(range(20))
+
+
+@pytest.mark.parametrize(("tensor_count", "attached_count"), [(1, 1024), (500, 512), (1000, 0)])
+def test_attached_positions_leave_room_for_the_tensors_and_the_cursor(tensor_count, attached_count):
+    table, generator = cursors.PositionTable(), random.Random(0)
+    for index in range(2000):
+        position = Position(96, generator.getrandbits(64), f"2024/cell-{index}.csv")
+        table.set_position(generator.randbytes(14).hex(), position)
+    batch, partitions = table.attach_positions(
+        encode_batch({str(i): np.zeros(1) for i in range(tensor_count)})
+    )
+    assert len(partitions) == attached_count
+    assert read_cursor(attach_cursor(batch, cursor := "x" * MAX_CURSOR_BYTES)) == cursor
+    assert len(decode_batch(batch)) == tensor_count
 
 
 @pytest.mark.parametrize("is_state_lost", [False, True])

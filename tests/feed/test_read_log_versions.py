@@ -279,3 +279,15 @@ def test_notations_that_a_release_read_as_text_remain_text(trial, monkeypatch, r
         shutil.rmtree(trial.state_path.parent)
     assert trial.list_indices() == list(range(12))
     assert types == {("string", "string", "timestamp[us, tz=UTC]", "double", "double")}
+
+
+def test_first_batch_after_the_migration_has_the_positions_in_all_files(trial):
+    trial.cluster.batches = [encode_batch({"value": np.arange(1000, 1040)})]
+    for index in range(40):
+        trial.write_rows(f"{index:02}.csv", index, index + 1)
+    trial.run_feed(rows_per_batch=40)
+    for index in (40, 41):
+        trial.write_rows(f"{index}.csv", index, index + 1)
+        trial.run_feed()
+        trial.state_path.unlink()
+    assert trial.list_indices() == list(range(42))

@@ -23,7 +23,7 @@ from livestage.feed.locations import SOURCE_HELP, Location, parse_location
 from livestage.feed.notices import Notices, print_notice
 from livestage.feed.schema import Schema
 from livestage.protocol.api import PRODUCER_PATTERN, ProducerResponse
-from livestage.protocol.batches import decode_batch, encode_batch, read_cursor, validate_batch
+from livestage.protocol.batches import decode_batch, encode_batch, validate_batch
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.revisions import get_batch_revision
 
@@ -181,6 +181,7 @@ def list_state_paths(
 def iterate_cursors(client: "Client", producer: str) -> Iterator[str]:
     """Yield the producer's cursors in the job's log, which only an operator's certificate may read."""
     from livestage.client.errors import AccessDeniedError
+    from livestage.feed.cursors import list_cursors
 
     try:
         step, status = client.get_log_info().first_step, client.get_status()
@@ -189,8 +190,8 @@ def iterate_cursors(client: "Client", producer: str) -> Iterator[str]:
             client.wait_for_commit(status.tail)
         while step <= status.tail:
             for record, batch in (entries := client.get_log_entries(step, status.tail)):
-                if record.batch.producer == producer and (cursor := read_cursor(batch)):
-                    yield cursor
+                if record.batch.producer == producer:
+                    yield from list_cursors(batch)
             step += len(entries)
     except AccessDeniedError:
         print_notice("this certificate may not read the job's log. Run the feed once with an operator's")

@@ -9,13 +9,25 @@ import xxhash
 from msgspec import Struct
 
 from livestage.feed.batcher import SeriesCursor
+from livestage.feed.packing import pack_value, unpack_value
 from livestage.feed.source import Position, SourceChangedError
 from livestage.feed.stated_keys import KeyHistory, pack_history
-from livestage.protocol.batches import MAX_CURSOR_BYTES
+from livestage.protocol.batches import (
+    MAX_CURSOR_BYTES,
+    attach_metadata,
+    count_free_header_bytes,
+    read_cursor,
+    read_metadata,
+)
 
 CURSOR_FORMAT_VERSION = 1
 RECENT_PARTITION_COUNT = 16
 """A cursor has this many positions, or more if its batch has advanced more and they fit."""
+POSITIONS_KEY = "livestage_positions"
+"""In a batch's metadata, the positions that no cursor had room for. Only the job's log keeps them."""
+MAX_ATTACHED_POSITIONS = 1024
+_RESERVED_HEADER_BYTES = 2 * MAX_CURSOR_BYTES + 128
+"""For the escaped cursor, and both keys."""
 
 
 class RowsCursor(Struct, frozen=True, array_like=True, tag=f"rows/{CURSOR_FORMAT_VERSION}"):
@@ -27,6 +39,8 @@ class RowsCursor(Struct, frozen=True, array_like=True, tag=f"rows/{CURSOR_FORMAT
     """From `pack_history`."""
     schemas: tuple[int, str] = (0, "")
     """From `UsedSchemas`."""
+    has_unlogged_positions: bool = False
+    """Whether a later batch must have positions that neither this one nor an earlier one has."""
 
 
 class WindowsCursor(Struct, frozen=True, array_like=True, tag=f"series/{CURSOR_FORMAT_VERSION}"):
@@ -61,6 +75,13 @@ def decode_cursor(text: str, cursor_type: type[AnyCursor], producer: str) -> Any
         ) from error
 
 
+def list_cursors(batch: bytes | memoryview) -> list[str]:
+    """Return the batch's cursor, after one with its attached positions."""
+    packed, cursor = read_metadata(batch).get(POSITIONS_KEY), read_cursor(batch)
+    attached = packed and encode_cursor(RowsCursor(recent=unpack_value(packed, dict[str, Position])))
+    return list(filter(None, [attached, cursor]))
+
+
 class PositionTable:
     """The position after the submitted rows in every partition, of which a cursor has the recent ones.
 
@@ -73,9 +94,11 @@ class PositionTable:
         """The most recently advanced last."""
         self.digest = 0
         self._changed: set[str] = set()
+        self.unlogged: dict[str, None] = {}
+        """The partitions whose positions no batch has yet."""
         for partition, position in items:
             self.set_position(partition, position)
-        self._changed, self._unstored = set(), set(unstored)
+        self._changed, self._unstored, self.unlogged = set(), set(unstored), {}
 
     def set_position(self, partition: str, position: Position) -> None:
         if (earlier := self.positions.pop(partition, None)) is not None:
@@ -83,6 +106,7 @@ class PositionTable:
         self.positions[partition] = position
         self.digest ^= _compute_digest(partition, position)
         self._changed.add(partition)
+        self.unlogged[partition] = None
 
     def create_cursor(
         self, stated_keys: KeyHistory, schemas: tuple[int, str] = (0, "")
@@ -102,7 +126,19 @@ class PositionTable:
         self._unstored |= self._changed
         evicted = {key: self.positions[key] for key in sorted(self._unstored - recent.keys())}
         self._changed, self._unstored = set(), set(recent)
+        for partition in recent:
+            self.unlogged.pop(partition, None)
         return RowsCursor(self.digest, dict(reversed(recent.items())), keys, schemas), evicted
+
+    def attach_positions(self, batch: bytes) -> tuple[bytes, list[str]]:
+        """Add the unlogged positions that the header has room for, and also return their partitions."""
+        partitions = list(itertools.islice(self.unlogged, MAX_ATTACHED_POSITIONS))
+        while partitions:
+            packed = pack_value({partition: self.positions[partition] for partition in partitions})
+            if len(packed) <= count_free_header_bytes(batch) - _RESERVED_HEADER_BYTES:
+                return attach_metadata(batch, POSITIONS_KEY, packed), partitions
+            del partitions[len(partitions) // 2 :]
+        return batch, []
 
 
 def _compute_digest(partition: str, position: Position) -> int:

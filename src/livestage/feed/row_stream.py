@@ -2,7 +2,8 @@
 
 import itertools
 from collections import deque
-from functools import partial
+
+from msgspec import structs
 
 from livestage.feed.cursors import PositionTable, RowsCursor, decode_cursor
 from livestage.feed.model_updates import ModelCodeError
@@ -35,6 +36,8 @@ class RowStream(Stream):
         producer = self._submitter.progress.producer
         decoded = RowsCursor() if cursor is None else decode_cursor(cursor, RowsCursor, producer)
         self._table = table = self._load_table(decoded, cursor)
+        if decoded.has_unlogged_positions or self._submitter.resumed_cursor is None:
+            table.unlogged = dict.fromkeys(table.positions)
         self._restore_schemas(decoded)
         read = self._read_positions = dict(table.positions)
         for chunk_id, chunk in self._state.read_chunks():
@@ -147,15 +150,26 @@ class RowStream(Stream):
         if evicted:
             self._state.write_positions(self._submitter.progress.last_sequence + 1, evicted)
             self._state.commit()
-        build_batch = partial(self.batcher.build_batch, [chunk.rows for chunk in chunks])
+        attached: list[str] = []
+
+        def build_batch() -> bytes:
+            batch = self.batcher.build_batch([chunk.rows for chunk in chunks])
+            batch, attached[:] = self._table.attach_positions(batch)
+            return batch
+
+        def create_cursor(_: bytes) -> RowsCursor:
+            return structs.replace(cursor, has_unlogged_positions=len(attached) < len(self._table.unlogged))
+
         try:
-            self._submitter.submit_next(build_batch, lambda _: cursor)
+            self._submitter.submit_next(build_batch, create_cursor)
         except ModelCodeError:
             raise
         except InvalidInputError as error:
             stored = [(chunk_id, chunk.partition) for chunk_id, chunk in itertools.chain(items, self._queue)]
             suspect = {chunk.partition for chunk in chunks}
             self._reject_rows(error, stored, self._find_invalid_partitions(chunks), suspect)
+        for partition in attached:
+            del self._table.unlogged[partition]
 
     def _find_invalid_partitions(self, chunks: list[Chunk]) -> set[str]:
         """Return those that cause the error of a batch, as far as that can be determined."""

@@ -48,8 +48,12 @@ def encode_batch(arrays: "Mapping[str, NDArray[Any]]", cursor: str | None = None
 def attach_cursor(payload: bytes, cursor: str) -> bytes:
     """Return `payload` with `cursor` in its safetensors metadata."""
     check_cursor(cursor)
+    return attach_metadata(payload, CURSOR_KEY, cursor)
+
+
+def attach_metadata(payload: bytes, key: str, text: str) -> bytes:
     header = _decode_header(payload, dict[str, Any])
-    header[_METADATA_KEY] = (_decode_header(payload, _Header).metadata or {}) | {CURSOR_KEY: cursor}
+    header[_METADATA_KEY] = read_metadata(payload) | {key: text}
     encoded = msgspec.json.encode(header)
     encoded += b" " * (-len(encoded) % _HEADER_ALIGNMENT_BYTES)
     data = memoryview(payload)[_HEADER_LENGTH_BYTES + _get_header_size(payload) :]
@@ -58,9 +62,18 @@ def attach_cursor(payload: bytes, cursor: str) -> bytes:
     return payload
 
 
+def read_metadata(payload: bytes | memoryview) -> dict[str, str]:
+    return _decode_header(payload, _Header).metadata or {}
+
+
+def count_free_header_bytes(payload: bytes) -> int:
+    free_bytes = min(MAX_BATCH_HEADER_BYTES - _get_header_size(payload), MAX_BATCH_BYTES - len(payload))
+    return free_bytes - _HEADER_ALIGNMENT_BYTES
+
+
 def read_cursor(payload: bytes | memoryview) -> str | None:
     """Return the cursor of `payload`, or `None` if it has none."""
-    cursor = (_decode_header(payload, _Header).metadata or {}).get(CURSOR_KEY)
+    cursor = read_metadata(payload).get(CURSOR_KEY)
     if cursor is not None:
         check_cursor(cursor)
     return cursor
