@@ -86,8 +86,6 @@ An independent test left four ways to lose or repeat rows. In each, the feed had
 | A file that was absent at the migration returned | A list in the state file, by base name | A position without rows, so the cursor's digest covers it |
 | Another key gave a moved file other values, so it looked new | Refusing each new file while a fed one is missing, which stops ordinary spools | A new file's first rows are also read by the earlier schemas, and the cursor names the stated keys |
 
-A key that changes while the state file is lost remains open: 4 KiB of cursor cannot hold a schema.
-
 ## A moved file after a key has changed its values
 
 The identity is a digest of values, so a key such as `missing` makes a fed file look new. The state file's earlier schemas showed that, and nothing did once it was lost or old.
@@ -113,8 +111,31 @@ The first guess was that the first repeat needed a lost state file. It did not: 
 taken for "not fed". The earlier schema is now extended from that file.
 In three alternating runs, encoding 50,000 rows of 3 columns for their digests took 16.6 to 18.8 ms of CPU time before, and 18.1 to 19.4 after. For 6,000 rows of 21 it was 5.6 to 6.2, and 3.1 to 3.8.
 
-A batch with more files than a cursor holds still stops a feed that has lost its state file. Its other positions could go into the batch's header, but 64 KiB
-only moves the limit. Searching for the files whose ends give the cursor's digest fails once one of them is deleted. Neither was built.
+## Inferred keys in the cursor
+
+One repeat remained. After a lost state file, other files changed an inferred role, and a fed file that was also moved and saved with other digits matched neither digest.
+
+| Option | Result |
+|---|---|
+| A digest of the lines that ignores digits and titles | Not built. Each further notation needs another rule, and distinct files would collide |
+| Restoring the cursor's schema as the stored one | Not built. A feed that the user has repaired by deleting its state file would stop at the same cell again |
+| The compressed schemas in the cursor, used only to recognize fed files | Chosen |
+
+The guess that 4 KiB cannot hold a schema was wrong for most tables. With names of three words, 3, 20, 100 and 150 columns take 138, 379, 1,173 and 1,665 bytes. Above 1,536
+the cursor has only a digest. A feed without its state then continues if it infers the same schema or recognizes every fed file, and otherwise stops.
+
+## More positions than a cursor holds
+
+A batch with over about 50 files, or a conversion with over 16, left positions only in the state file. Searching for the files whose ends give the cursor's digest fails once
+one of them is deleted, and was not built. Now a batch's metadata has up to 1,024 such positions, compressed, and later batches have the rest. A feed on a real cluster
+continued twice without its state file after batches of 1,000 files. The header's 64 KiB remain a limit: a state file that is lost before the rest was logged still stops the feed.
+
+## Columns that the releases read as text
+
+Non-English month names and Indian digit groups are now times and numbers. The known issue blamed read logs without waiting rows. The fixtures showed otherwise: from version 2
+they have the last batch's rows, and so the roles. But version 1 has none, and with every version the roles were forgotten with the state file. All 13 new cases failed.
+The conversion now takes a role from the log, or else from a file's first three rows as the releases did, and makes it a stated key if it differs from the inferred one.
+Searching for the roles that give the logged checksums was rejected, since it finds nothing once the fed files are deleted.
 
 ## The digests in a cursor
 

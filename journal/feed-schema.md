@@ -161,3 +161,9 @@ A date may have a clock time: `18:05`, `18:05:30.25`, `6:05 PM`, `18-05-30`, `18
 | The format of short numbers | `%Y%m`, `week`, or a day such as `240131` or `310124`: the one in which the rows are in order and evenly spaced. `spreadsheet` in a column named like `date`, or for fractions, unless the name has a unit as in `time_s`. `index` if that is spaced more evenly, or as evenly in a column named like `step` |
 
 A row with a placeholder time, such as 0 or `9999-12-31` among recent dates, is reported and not used.
+
+## A first row that looks like units
+
+`a,(none)` or `a,<1` below `name,load` was skipped as units without a message, even with `skip_lines = []`. Such a line now needs a key if it has a word in a column of
+text, and neither a known unit or type above the numbers nor text above the dates. The first rule counted a word above an empty column too, and refused pandas' `,mean,max`.
+Refusing every unknown unit would stop ordinary exports, so the other lines are still skipped, now with a notice.

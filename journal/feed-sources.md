@@ -31,17 +31,32 @@ JSON lines are still decoded by a Python loop, several times for each file, and 
 It has no offsets, so one is made of the sample's time and its index among the samples of that time. That holds only for times whose samples are all stored, hence `delay`.
 After each window the reader asks for the last sample of the one before: retention deletes the oldest first, so that proves that it has left no gap.
 
-The API cannot list samples by their arrival, so at first a later one was missed. Now the position has the number of samples since the start of the previous hour, and the
-reader counts them again. An hour leaves the count only after a sample two hours later was read, and by then Prometheus accepts none for it.
+The API cannot list samples by their arrival, so at first a later one was missed. Then the position had the number of samples since the start of the previous hour, and the
+reader downloaded and counted them again. That missed a backfill, and samples that `out_of_order_time_window` admits. Now the position has a count for each of up to 64 ranges
+since `start`, and the server counts. A new range begins at each hour, and two empty or else the two shortest older ones are merged. A year's counts take under 1 KiB.
 
 | Rejected | Why |
 |---|---|
-| `sum(count_over_time(...))` | It drops the metric's name, so two metrics with equal labels collide. The start of its range also differs between Prometheus 2 and 3 |
+| One total in the cursor | Retention lowers it, which hides as many late samples |
+| A count for each hour in the state file, and their total in the cursor | A lost state file would hide late samples behind all that retention has deleted, and the file would have to agree with a restored job |
+| A partition for each hour or day | It reuses the table of positions, but a lost state file would then need the job's log |
+| Never lowering a range's count | Safe against a server that omits samples without a warning, but a partly deleted range would hide late samples until it expires |
 | No count of hours that are old by the clock | After an outage of remote writes, old hours are still being filled |
 | Feeding the late samples to a model that takes rows | A count does not say which they are, and a cursor cannot hold a set. Series are sets, so they are simply read again |
-| Counting the whole history, which would also find a backfill | Retention lowers one total, so each hour needs its own count, which no cursor has room for. The state file has, but each check would then read all history. Not built |
 
-The cost is that a history is downloaded three times. Only one of them is converted to rows.
+`count_over_time` was first rejected for two reasons, and both have a remedy. It drops the metric's name, so two metrics with equal labels collide: a selector without a name is
+counted by metric. Prometheus 2 includes the start of a range and 3 does not: the query subtracts a range of 1 ms with the same start. Only 2.42 was run.
+
+Seconds for 1,152,000 samples of 100 series in 48 ranges, in three alternating runs on three cores of a busy host:
+
+| Selector | The server counts | Download and count |
+|---|---|---|
+| With a name | 0.21, 0.20, 0.13 | 5.05, 4.84, 4.92 |
+| Without | 0.38, 0.37, 0.30 | 5.42, 5.31, 4.52 |
+
+The feed waits for each count, which covers the whole history, and its interval is at least 20 times its duration. A count cannot show late samples if as many of their
+range were deleted since the last one. The first version kept its counts in memory if a position's offset and digest were the expected ones. The proposer's sample had
+just left the same two behind, with the late sample already counted, so the test of the backfill still failed. The whole position is now compared.
 
 ## Partitioned data sets
 
