@@ -97,6 +97,21 @@ def test_killed_tensorboard_run_repeats_no_point(tmp_path):
     assert list_written_steps(tmp_path) == [1, 2, 3, 4]
 
 
+@pytest.mark.parametrize("restored_head", [3, 4, 6])
+def test_tensorboard_adds_the_steps_that_a_restored_job_commits_again(tmp_path, restored_head):
+    pytest.importorskip("tensorboard")
+    commits = [SimpleNamespace(step=step, loss=1.0, committed_unix_s=step) for step in range(1, 5)]
+    client = mock.Mock(iterate_validations=list, get_commits=lambda first_step: commits[first_step - 1 :])
+    client.get_log_info = lambda: SimpleNamespace(first_step=1, head=len(commits))
+    with contextlib.closing(EventFileWriter(client, tmp_path)) as writer:
+        writer.write_new_points()
+        new_steps = range(3, restored_head + 1)
+        commits[2:] = [SimpleNamespace(step=step, loss=2.0, committed_unix_s=9 + step) for step in new_steps]
+        for _ in range(2):
+            writer.write_new_points()
+    assert list_written_steps(tmp_path) == sorted([1, 2, 3, 4, *new_steps])
+
+
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
 def test_tensorboard_continues_after_a_full_disk(tmp_path):
     records = pytest.importorskip("tensorboard.summary.writer.record_writer")

@@ -1,5 +1,6 @@
 """Copies a job's training loss and validation results to TensorBoard event files."""
 
+import bisect
 import contextlib
 import itertools
 import os
@@ -20,6 +21,8 @@ class _Position(msgspec.Struct):
     """The last step and the last validation result that the directory has."""
 
     step: int = 0
+    committed_unix_s: float | None = None
+    """Of `step`. Earlier releases stored none."""
     validation: ValidationResult | None = None
     event_file: str | None = None
     event_file_bytes: int = 0
@@ -83,11 +86,23 @@ class EventFileWriter:
                 self._write_point(f"validation/{result.name}/{name}", value, result.step, result.unix_time)
             position.validation = result
         log = client.get_log_info()
+        written_steps = range(log.first_step, min(position.step, log.head) + 1)
+        if written_steps and self._is_step_replaced(written_steps[-1]):
+            position.step = (
+                log.first_step + bisect.bisect(written_steps, False, key=self._is_step_replaced) - 1
+            )
         while (first_step := max(position.step + 1, log.first_step)) <= log.head:
             for commit in client.get_commits(first_step):
                 self._write_point(f"train/{LOSS_NAME}", commit.loss, commit.step, commit.committed_unix_s)
-                position.step = commit.step
+                position.step, position.committed_unix_s = commit.step, commit.committed_unix_s
         self._save_position()
+
+    def _is_step_replaced(self, step: int) -> bool:
+        """A restored job commits the steps after its backup again."""
+        written_unix_s = self._position.committed_unix_s
+        return (
+            written_unix_s is not None and self._client.get_commits(step)[0].committed_unix_s > written_unix_s
+        )
 
     def _remove_uncounted_points(self) -> None:
         name, byte_count = self._position.event_file, self._position.event_file_bytes
