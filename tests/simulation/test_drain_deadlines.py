@@ -37,7 +37,7 @@ class ReclaimResult:
 
 
 def reclaim_holders(
-    simulation: Simulation, count: int, notice_s: float, export_count: int = 2
+    simulation: Simulation, count: int, notice_s: float, export_count: int = 2, is_uplink_shared: bool = False
 ) -> ReclaimResult:
     """Drain `count` holders of stage 1 while exports run, and kill them at the deadline."""
     cluster, scheduler = simulation.cluster, simulation.scheduler
@@ -48,6 +48,8 @@ def reclaim_holders(
     commit_times = [scheduler.now]
     simulation.history.commit_listeners.append(lambda _: commit_times.append(scheduler.now))
     leavers, deadline = cluster.get_holders(1)[:count], scheduler.now + notice_s
+    for node in leavers if is_uplink_shared else ():
+        node.egress = leavers[0].egress
     names = [node.name for node in leavers]
     call_method(simulation, "drain_workers", names, notice_s, False)
     for _ in range(export_count):
@@ -99,6 +101,19 @@ def test_short_notice_keeps_the_stage_with_a_long_stall_that_is_forecast(setting
         assert all("notice is too short" in risk and "more than 5 s" in risk for risk in result.risks)
         simulation.require_progress("reclaim")
         assert max(simulation.service_times_s) > STALL_LIMIT_S
+
+
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_leavers_behind_one_uplink_keep_their_stage_if_one_copy_fits(shard_count: int) -> None:
+    """The notice of 30 s suffices for one copy of 12 s, but not for four at once."""
+    shape = replace(PACED.shape, stage_count=2, activation_bytes=64)
+    settings = replace(
+        PACED, shape=shape, holders_per_stage=4, server_count=12, data_parallel_size=shard_count
+    )
+    with create_simulation(settings=settings) as simulation:
+        result = reclaim_holders(simulation, 4, 30.0, export_count=0, is_uplink_shared=True)
+        assert result.remaining_holder_count > 0
+        simulation.require_progress("reclaim")
 
 
 def test_forecast_names_the_assumed_rate_until_a_copy_has_measured_a_link() -> None:

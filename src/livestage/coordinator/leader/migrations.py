@@ -8,6 +8,7 @@ from collections import deque
 from dataclasses import dataclass
 
 from livestage.coordinator.context import Context
+from livestage.coordinator.leader.deadlines import compute_handoff_time
 from livestage.coordinator.leader.fleet import Fleet, WorkerState
 from livestage.coordinator.members import Member
 from livestage.coordinator.placement.copy_queue import QueuedCopy, find_deferred_copies
@@ -263,7 +264,8 @@ class Migrations:
         copies = [
             self._describe_copy(worker, holders) for worker in stage.learners if self._can_progress(worker)
         ]
-        deferred = find_deferred_copies(copies, len(holders)) if holders else []
+        source_count = 1 if self._are_all_copies_late(index, copies) else len(holders)
+        deferred = find_deferred_copies(copies, source_count) if holders else []
         if len(holders) == 1 and copies:
             deferred += [worker.member.name for worker in stage.learners if _has_disk_error(worker)]
         running = {copy.name for copy in copies}.difference(deferred)
@@ -278,6 +280,19 @@ class Migrations:
             migration.is_deferred = name in deferred
             can_relay = needs_relay and running == {name} and self._has_time_to_relay(migration)
             migration.follower = next(iter(deferred), None) if can_relay else None
+
+    def _are_all_copies_late(self, index: int, copies: list[QueuedCopy]) -> bool:
+        """Return whether the stage's last holder leaves before any copy ends, unless one has all the links.
+
+        The holders can share a bottleneck, such as their zone's uplink. See journal/drain-deadlines.md.
+        """
+        deadlines = [
+            w.member.drain_deadline or math.inf for w in self._fleet.stages[index].get_live_holders()
+        ]
+        time_left_s = max(deadlines, default=math.inf) - self._context.environment.get_unix_time()
+        copy_s = min((self.running[copy.name].progress.estimate.copy_s for copy in copies), default=0.0)
+        needed_s = copy_s + compute_handoff_time(self._context.manifest.state_sizes[index])
+        return copy_s > 0 and needed_s > time_left_s > copy_s / len(copies)
 
     def _has_time_to_relay(self, migration: Migration) -> bool:
         """A follower's reads can delay a copy by a sixth. Its rate is known after `TIMEOUTS.demotion_s`."""
