@@ -48,6 +48,7 @@ class Exited(Struct, frozen=True, tag=True):
 
 
 def _preload_modules(model: str) -> None:
+    gc.disable()  # Collections would take an eighth of the imports' time.
     importlib.import_module("livestage.transport.environment")  # It binds the original clock.
     from livestage.compute import numerics
 
@@ -71,6 +72,7 @@ def _preload_modules(model: str) -> None:
     # A collection in a child would otherwise write to, and so copy, every page that has an object header.
     gc.collect()
     gc.freeze()
+    gc.enable()
 
 
 def _run_node(request: SpawnRequest) -> int:
