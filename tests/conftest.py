@@ -1,5 +1,6 @@
 """Selects the numerics profile's CPU capability before any test module runs a PyTorch operator."""
 
+import gc
 import os
 import runpy
 from pathlib import Path
@@ -28,6 +29,18 @@ def remove_hash_seed():
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.delenv("PYTHONHASHSEED", raising=False)
         yield
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """A full garbage collection of all imported modules takes 0.7 s, and one check of a job starts twelve."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.collect()
+        gc.freeze()
+        gc.enable()
 
 
 def fail_skip_in_ci(report):
