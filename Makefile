@@ -1,31 +1,50 @@
 PYTHON ?= python3
 BIN := .venv/bin
 NATIVE_SOURCES := $(wildcard src/livestage/compute/numerics/native/*)
-CLUSTER_PROCESS_COUNT := $$(( ($$(nproc) + 4) / 5 ))
-SHARDED_PROCESS_COUNT := $$(( ($$(nproc) + 10) / 11 ))
-LOWEST_PYTEST := .venv/lowest/bin/python -m pytest --quiet
+# A fault test needs two cores to keep up with its feed, and another cluster test one. So the two groups have
+# separate processes, which together leave a third of the cores idle. See journal/test-time.md.
+FAULT_PROCESS_COUNT := $$(( ($$(nproc) + 4) / 6 ))
+CLUSTER_PROCESS_COUNT := $$(( (2 * $$(nproc) + 3) / 7 ))
+MAKE_CONCURRENTLY = $(MAKE) --no-print-directory --jobs=$$(( $$(nproc) / 12 + 1 ))
+LOWEST_PYTEST := .venv/lowest/bin/python -m pytest --quiet --numprocesses $(CLUSTER_PROCESS_COUNT)
+# pip would use one core for this. Some packages have files for other versions of Python, which do not compile.
+COMPILE_BYTECODE := $(BIN)/python -W ignore -m compileall -qq -j 0 .venv/lib src || true
 
-.PHONY: demo test test-lowest lint system-packages
+PYTEST_TARGETS := test-unit test-faults test-cluster test-lowest-unit test-lowest-cluster
+
+.PHONY: demo test test-lowest lint system-packages $(PYTEST_TARGETS)
 
 demo: .venv/.installed
 	$(BIN)/livestage demo
 
 # With another seed, each replay within a test process imports PyTorch again.
 # tests/conftest.py removes the variable for the processes that tests start.
-test test-lowest: export PYTHONHASHSEED := 0
+$(PYTEST_TARGETS): export PYTHONHASHSEED := 0
 
 # Tests that start clusters assert time limits, so they run after the others, with cores to spare.
-test: system-packages lint test-lowest
+test: system-packages
+	$(MAKE_CONCURRENTLY) lint test-lowest-unit test-unit
+	$(MAKE_CONCURRENTLY) test-cluster test-faults test-lowest-cluster
+
+test-unit: .venv/.test-installed
 	$(BIN)/pytest -m "not cluster" --numprocesses auto --dist worksteal
-	$(BIN)/pytest -m cluster --numprocesses $(CLUSTER_PROCESS_COUNT) --dist worksteal
-	$(BIN)/pytest tests/faults/test_crash_phases.py --sharded --numprocesses $(SHARDED_PROCESS_COUNT) --dist worksteal
+
+test-faults: .venv/.test-installed
+	$(BIN)/pytest -m cluster tests/faults --numprocesses $(FAULT_PROCESS_COUNT) --dist worksteal
+
+test-cluster: .venv/.test-installed
+	$(BIN)/pytest -m cluster --ignore tests/faults --numprocesses $(CLUSTER_PROCESS_COUNT) --dist worksteal
 
 # The tests that use each dependency, with the lowest versions that pyproject.toml allows.
+test-lowest: test-lowest-unit test-lowest-cluster
+
 # PatchTST is from transformers, which needs a newer safetensors.
-test-lowest: .venv/lowest/.installed
-	$(LOWEST_PYTEST) -m "not cluster" -k "not patchtst" --numprocesses $(CLUSTER_PROCESS_COUNT) --dist worksteal \
+test-lowest-unit: .venv/lowest/.installed
+	$(LOWEST_PYTEST) -m "not cluster" -k "not patchtst" --dist worksteal \
 		$(addprefix tests/,protocol transport operations fixtures feed schema forecasting testbed replay)
-	$(LOWEST_PYTEST) -m cluster --numprocesses $(CLUSTER_PROCESS_COUNT) --dist loadfile \
+
+test-lowest-cluster: .venv/lowest/.installed
+	$(LOWEST_PYTEST) -m cluster --dist loadfile --maxprocesses 2 \
 		$(addprefix tests/,operations/test_api.py provisioning/test_named_fleet.py)
 
 lint: .venv/.test-installed
@@ -40,11 +59,13 @@ $(BIN)/python:
 	$(PYTHON) -m venv .venv
 
 .venv/.installed: pyproject.toml setup.py $(NATIVE_SOURCES) | $(BIN)/python
-	$(BIN)/pip install --quiet --editable .
+	$(BIN)/pip install --quiet --no-compile --editable .
+	$(COMPILE_BYTECODE)
 	touch $@
 
 .venv/.test-installed: pyproject.toml setup.py $(NATIVE_SOURCES) | $(BIN)/python
-	$(BIN)/pip install --quiet --editable '.[test]'
+	$(BIN)/pip install --quiet --no-compile --editable '.[test]'
+	$(COMPILE_BYTECODE)
 	touch $@ .venv/.installed
 
 .venv/lowest/.installed: .venv/.test-installed scripts/create-lowest-environment

@@ -21,6 +21,12 @@ pytestmark = pytest.mark.cluster
 SLOW_LINK_MBPS = 4.0
 
 
+@pytest.fixture(autouse=True, params=[1, 2], ids=["unsharded", "sharded"])
+def apply_sharded_option(request, monkeypatch):
+    """Overrides the fixture of `conftest.py`: these tests always run both ways."""
+    monkeypatch.setattr("tests.faults.harness.DEFAULT_SHARD_COUNT", request.param)
+
+
 @contextlib.contextmanager
 def hold_migration(run, phase, leaver, other_holder, learner):
     """Drain `leaver`, and keep its migration to `learner` in `phase`."""
