@@ -8,8 +8,9 @@ import shutil
 import pyarrow.fs
 import pytest
 
+from livestage.testbed.ports import reserve_port
 from tests.commands import ROOT
-from tests.feed.servers import Server, find_free_ports
+from tests.feed.servers import Server
 
 WEED = shutil.which("weed") or shutil.which(ROOT / ".venv" / "seaweedfs" / "bin" / "weed")
 ACCESS_KEY, SECRET_KEY = "feedaccess", "hunter2secret"
@@ -24,7 +25,7 @@ def run_s3_server(directory):
     identity = {"name": "feed", "credentials": credentials, "actions": ["Admin", "Read", "List", "Write"]}
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
     names = [f"{part}.port{kind}" for part in ("s3", "master", "volume", "filer") for kind in ("", ".grpc")]
-    ports = find_free_ports(len(names))
+    ports = [reserve_port() for _ in names]
     command = [WEED, "server", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-dir=.", "-master.telemetry=false"]
     command += [
         "-master.peers=none",

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import socket
 import subprocess
 import time
 
@@ -10,15 +9,10 @@ import confluent_kafka
 import urllib3
 
 from livestage.feed.locations import parse_location
+from livestage.testbed.ports import reserve_port
 from tests.feed.receivers import CrashError, feed_source
 
 START_TIMEOUT_S = 120
-
-
-def find_free_ports(count):
-    with contextlib.ExitStack() as resources:
-        sockets = [resources.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [item.getsockname()[1] for item in sockets]
 
 
 class Server:
@@ -53,7 +47,7 @@ def import_samples(directory, text):
 
 @contextlib.contextmanager
 def run_prometheus(directory, samples):
-    (port,) = find_free_ports(1)
+    port = reserve_port()
     import_samples(directory, samples)
     (directory / "prometheus.yml").touch()
     options = ["--config.file=prometheus.yml", "--storage.tsdb.path=data"]

@@ -14,6 +14,7 @@ from livestage.feed.schema import Role, Schema
 from livestage.feed.source import SourceChangedError, iterate_all_rows
 from livestage.forecasting.dataset import load_series
 from livestage.protocol.errors import InvalidInputError
+from livestage.testbed.ports import reserve_port
 from tests.commands import read_json
 from tests.feed.receivers import JOB, CrashError, FakeCluster, feed_source
 from tests.feed.servers import (
@@ -22,7 +23,6 @@ from tests.feed.servers import (
     crash_after_batch,
     feed_through_crashes,
     feed_url,
-    find_free_ports,
 )
 
 
@@ -127,7 +127,7 @@ def test_lag_counts_the_unread_records(broker, monkeypatch):
 def test_follow_waits_for_a_broker_and_reads_new_records(broker, tmp_path, monkeypatch):
     """The mock cannot be restarted, so its first address is a port that forwards only later."""
     monkeypatch.setattr(kafka, "REQUEST_TIMEOUT_S", 1.0)
-    (port,) = find_free_ports(1)
+    port = reserve_port()
 
     def copy_bytes(source, target):
         with source:

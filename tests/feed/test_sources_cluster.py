@@ -8,9 +8,10 @@ import urllib3
 
 from livestage.protocol.batches import read_cursor
 from livestage.testbed.cluster import LocalCluster
+from livestage.testbed.ports import reserve_port
 from tests.commands import build_command, read_json, run_command
 from tests.feed.receivers import JOB, FakeCluster, feed_source
-from tests.feed.servers import Broker, find_free_ports
+from tests.feed.servers import Broker
 
 pytestmark = pytest.mark.cluster
 
@@ -22,7 +23,7 @@ def test_topic_is_trained_on_once_through_crashes_of_the_feed_and_the_leader(tmp
     feed_source(path, expected := FakeCluster(), job=JOB)
     (broker := Broker()).send_records(records[:150])
     with LocalCluster(tmp_path / "cluster", JOB, 2 * JOB.stage_count, store="etcd") as cluster:
-        options = "--follow", "--period=0.1", f"--metrics-port={(port := find_free_ports(1)[0])}"
+        options = "--follow", "--period=0.1", f"--metrics-port={(port := reserve_port())}"
         command = build_command("feed", broker.url, *options, cluster=cluster)
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as feed:
             try:

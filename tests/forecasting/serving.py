@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 import json
-import socket
 import time
 
 import numpy as np
@@ -51,11 +50,6 @@ def wait_until(condition):
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.05)
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def send_request(port, path, headers=None, context=None):

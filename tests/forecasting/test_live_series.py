@@ -19,9 +19,10 @@ from livestage.forecasting.live_series import StalenessTracker
 from livestage.forecasting.series import TimeAxis
 from livestage.forecasting.time_scales import SECONDS
 from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.testbed.ports import reserve_port
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole
-from tests.forecasting.serving import append_rows, find_free_port, follow_source, send_request, wait_until
+from tests.forecasting.serving import append_rows, follow_source, send_request, wait_until
 
 END_TIME = 1_700_000_000
 OPTIONS = SimpleNamespace(context_length=200, horizon=200, log_scale=False)
@@ -119,7 +120,7 @@ def test_output_file_becomes_stale_while_refreshes_fail(tmp_path, monkeypatch, f
 
 
 def test_server_marks_a_forecast_that_became_stale_after_its_refresh(monkeypatch):
-    server, clock = ForecastServer(str(port := find_free_port()), None), SimpleNamespace(time=lambda: 100)
+    server, clock = ForecastServer(str(port := reserve_port()), None), SimpleNamespace(time=lambda: 100)
     monkeypatch.setattr("livestage.forecasting.forecast_server.time", clock)
     path = "/v1/forecasts?series=a%2Cb+c/load"
     with server.serve_requests():
@@ -154,7 +155,7 @@ def test_server_needs_tls_beyond_loopback_and_can_require_a_client_certificate(t
     tls = authority.issue_certificate("forecasts", CertificateRole.WORKER, tmp_path / "server", ["127.0.0.1"])
     with pytest.raises(InvalidInputError, match="cannot be loaded"):
         create_tls_context(tls.certificate, tls.certificate, None)
-    port, context = find_free_port(), ssl.create_default_context(cafile=tls.authority)
+    port, context = reserve_port(), ssl.create_default_context(cafile=tls.authority)
     with ForecastServer(
         str(port), create_tls_context(tls.certificate, tls.key, tls.authority)
     ).serve_requests():

@@ -29,11 +29,12 @@ from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.inference import InferenceCall
 from livestage.testbed.cluster import LocalCluster
+from livestage.testbed.ports import reserve_port
 from livestage.transport.environment import AsyncioEnvironment
 from tests.commands import build_command, run_command
 from tests.compute.pipeline import LocalPipeline
 from tests.forecasting.planning import write_events
-from tests.forecasting.serving import INTERVAL_S, append_rows, find_free_port, send_request
+from tests.forecasting.serving import INTERVAL_S, append_rows, send_request
 from tests.operations.helpers import create_job
 
 pytestmark = pytest.mark.cluster
@@ -167,7 +168,7 @@ def read_rows(text):
 
 
 def test_served_forecasts_equal_their_exports_through_a_drain_and_a_crash(tmp_path):
-    data, output, port = tmp_path / "load.csv", tmp_path / "forecasts.csv", find_free_port()
+    data, output, port = tmp_path / "load.csv", tmp_path / "forecasts.csv", reserve_port()
     names, end_time = [f"cell{index}" for index in range(600)], int(time.time()) - INTERVAL_S
     append_rows(data, names, range(-40, -9), end_time)
     append_rows(data, names[1:], range(-9, 1), end_time)

@@ -14,9 +14,10 @@ from livestage.forecasting.evaluation import load_forecaster
 from livestage.forecasting.forecast import iterate_forecasts
 from livestage.forecasting.jobs import create_forecaster_job
 from livestage.testbed.cluster import LocalCluster
+from livestage.testbed.ports import reserve_port
 from tests.commands import build_command
 from tests.compute.pipeline import LocalPipeline
-from tests.feed.servers import Broker, find_free_ports, run_prometheus
+from tests.feed.servers import Broker, run_prometheus
 from tests.forecasting.serving import send_request
 
 pytestmark = pytest.mark.cluster
@@ -52,7 +53,7 @@ def test_forecasts_from_prometheus_and_kafka_equal_their_exports_through_a_drain
         )
 
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    now, (port,), processes, responses = int(time.time()), find_free_ports(1), [], {}
+    now, port, processes, responses = int(time.time()), reserve_port(), [], {}
     samples = [
         f'load{{cell="a"}} {50 + 9 * np.sin(at / 5):.2f} {at}' for at in range(now - DELAY_S - 99, now)
     ]

@@ -6,7 +6,6 @@ import json
 import os
 import re
 import shlex
-import socket
 import ssl
 import threading
 
@@ -16,6 +15,7 @@ import urllib3
 import yaml
 
 from livestage.testbed.cluster import LocalCluster
+from livestage.testbed.ports import reserve_port
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole
 from tests.commands import COMMAND, ROOT
@@ -60,11 +60,6 @@ def serve_kubernetes_api(account_directory, specs):
             server.shutdown()
 
 
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return str(listener.getsockname()[1])
-
-
 def build_pod_command(arguments, data_directory):
     """The user may read all files, since the interpreter can be in root's home."""
     user_id, data = POD["containers"][0]["securityContext"]["runAsUser"], shlex.quote(str(data_directory))
@@ -81,7 +76,7 @@ def build_pod_command(arguments, data_directory):
 @pytest.mark.cluster
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
 def test_pod_joins_and_drains_while_its_node_is_cordoned_or_tainted(tmp_path):
-    node_path, health_port, name = "/api/v1/nodes/cabinet-7.edge", find_free_port(), "cabinet-7-edge"
+    node_path, health_port, name = "/api/v1/nodes/cabinet-7.edge", str(reserve_port()), "cabinet-7-edge"
     tolerated_taint = {"key": "radio", "value": "site", "effect": "NoSchedule"}
     pod = {"nodeName": "cabinet-7.edge", "tolerations": [{"key": "radio", "operator": "Exists"}]}
     specs = {"/api/v1/namespaces/edge/pods/pod-1": pod, node_path: {"taints": [tolerated_taint]}}
@@ -100,7 +95,7 @@ def test_pod_joins_and_drains_while_its_node_is_cordoned_or_tainted(tmp_path):
             "/etc/livestage/": f"{tmp_path}/",
             "/var/lib/livestage": data_directory,
             "7501": health_port,
-            "7500": find_free_port(),
+            "7500": str(reserve_port()),
         }
         pattern = "|".join(map(re.escape, values))
         arguments = [

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import shutil
-import socket
 import subprocess
 import time
 import urllib.request
@@ -17,6 +16,7 @@ from livestage.protocol.nodes import StoreConfig, TlsConfig
 from livestage.provisioning.credentials import list_etcd_credentials
 from livestage.provisioning.etcd_config import ETCD_CONFIG_NAME, ETCD_NEW_CONFIG_NAME, write_etcd_config
 from livestage.provisioning.fleet_config import FleetCoordinator
+from livestage.testbed.ports import reserve_port
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole, create_client_context
 
@@ -69,17 +69,12 @@ class LocalEtcd:
         self.client_tls = self.authority.issue_certificate(
             "client", CertificateRole.STORE_CLIENT, directory / "client"
         )
-        with contextlib.ExitStack() as stack:
-            listeners = [
-                stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2 * member_count)
-            ]
-            ports = [listener.getsockname()[1] for listener in listeners]
         hosts = [
             FleetCoordinator(
                 name=f"etcd-{index}",
                 host="127.0.0.1",
-                etcd_client_port=ports[2 * index],
-                etcd_peer_port=ports[2 * index + 1],
+                etcd_client_port=reserve_port(),
+                etcd_peer_port=reserve_port(),
             )
             for index in range(member_count)
         ]
