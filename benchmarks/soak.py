@@ -276,19 +276,18 @@ def check_trimmed_log(output: Path) -> list[str]:
     return failures
 
 
-def check_reclaims(output: Path, scenario: Scenario, reclaim_count: int) -> list[str]:
-    """The scenario's first events are each reclaim and its return."""
+def check_reclaims(output: Path, reclaim_count: int) -> list[str]:
+    """A server that another event kills during its notice returns with that event's start."""
     events = [json.loads(line) for line in (output / "events.jsonl").read_text().splitlines()]
     print("events:", dict(Counter(event["action"] for event in events)))
-    node_counts = {
-        event["event_index"]: len(event["nodes"])
-        for event in events
-        if event["action"] == scenario.events[event["event_index"]].action
-    }
-    complete_count = sum(
-        node_counts.get(2 * index) == node_counts.get(2 * index + 1) == RECLAIMED_SERVER_COUNT
-        for index in range(reclaim_count)
-    )
+    absent_names: list[set[str]] = []
+    for event in events:
+        is_reclaim = event["parameters"].get("label", "").startswith("reclaim-")
+        if is_reclaim and len(event["nodes"]) == RECLAIMED_SERVER_COUNT:
+            absent_names.append(set(event["nodes"]))
+        elif absent_names and event["action"] == "start":
+            absent_names[-1] -= set(event["nodes"])
+    complete_count = absent_names.count(set())
     message = (
         f"{RECLAIMED_SERVER_COUNT} servers left and returned in {complete_count} of {reclaim_count} reclaims"
     )
@@ -350,7 +349,7 @@ def run_soak(options: argparse.Namespace) -> list[str]:
         report = SoakRunner(scenario, run_options, lambda message: print(message, flush=True)).run()
     print(format_summary(report))
     failures = [] if report["passed"] else ["the history checker failed: see report.json"]
-    return failures + check_reclaims(output, scenario, options.reclaim_count) + check_trimmed_log(output)
+    return failures + check_reclaims(output, options.reclaim_count) + check_trimmed_log(output)
 
 
 def main() -> int:
