@@ -176,6 +176,24 @@ def test_restore_keeps_the_keys_that_joined_on_the_empty_disks(tmp_path):
         assert (settings.joined_keys, settings.revoked) == (old_keys | new_keys, (old_keys["replaced"],))
 
 
+def test_backup_that_outlasts_a_restore_stores_the_restored_history(tmp_path):
+    location = DirectoryLocation(url := tmp_path / "backups")
+    with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
+        client = cluster.client
+        commit_batches(client, 1)
+        create_backup(client, location, keep_count=1)
+        commit_batches(client, 2)
+
+        def restore_job(phase, *counts):
+            if phase == "Copying the log":
+                cluster.restart_with_empty_disks()
+                run_command("restore", url, cluster=cluster)
+
+        assert create_backup(client, location, keep_count=1, on_progress=restore_job).backup.record.step == 1
+        commit_batches(client, 1)
+        assert create_backup(client, location, keep_count=1).backup.record.step == 2
+
+
 def test_failed_backup_leaves_earlier_ones_and_later_ones_repair_and_expire_files(tmp_path, monkeypatch):
     location = DirectoryLocation(url := tmp_path / "backups")
     with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:

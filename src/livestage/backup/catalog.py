@@ -69,6 +69,12 @@ class Backup(Struct, frozen=True, kw_only=True):
     def state(self) -> schema.StoredState:
         return schema.StoredState.decode(self.values)
 
+    def is_continued_by(self, values: dict[str, bytes]) -> bool:
+        """Return whether the history of the metadata store `values` has this backup's."""
+        lineage = schema.decode_lineage(values)
+        has_same_key = lineage.witness_key == schema.decode_lineage(self.values).witness_key
+        return has_same_key and lineage.contains(self.record.position, values)
+
     def list_files(self) -> list[StoredFile]:
         snapshots = filter(None, (self.snapshot, self.base_snapshot))
         return [*self.log_parts, *self.queue, *snapshots, *self.origins]

@@ -44,7 +44,7 @@ class BackupResult(NamedTuple):
 
 
 class _OutdatedError(UnavailableError):
-    """A trim or a rollback has made an input of this attempt unusable."""
+    """A trim, a rollback or a restore has made an input of this attempt unusable."""
 
 
 def create_backup(
@@ -70,7 +70,7 @@ def create_backup(
                     raise
                 if attempt == MAX_ATTEMPT_COUNT:
                     raise UnavailableError(
-                        f"trims or rollbacks interrupted {attempt} attempts: {error}"
+                        f"trims, rollbacks or restores interrupted {attempt} attempts: {error}"
                     ) from error
         client.record_backup(backup.record)
         writer.delete_expired_files(backup, keep_count)
@@ -144,6 +144,8 @@ class _BackupWriter:
             for file in (*parts, *origins)
             if self._verified_times.get(file.path, 0.0) is None
         ]
+        if not backup.is_continued_by(client.get_store_state().values):
+            raise _OutdatedError(f"the job no longer has the history of step {state.head}")
         path = catalog.write_index(self._location, backup)
         # S3 has no lock. Of two concurrent backups, at least one sees the other's index here.
         if catalog.list_indexes(self._location).keys() - self._indexes.keys() != {path}:
@@ -181,16 +183,13 @@ class _BackupWriter:
 
     def _check_history(self, previous: Backup | None, values: dict[str, bytes]) -> None:
         """On empty disks the job starts again. Its backups must not displace those of the lost history."""
-        lineage, url = schema.decode_lineage(values), self._location.url
+        url = self._location.url
         if previous is not None and previous.manifest.job_id != self._manifest.job_id:
             raise InvalidInputError(
                 f"URL = {url!r} has backups of job_id {previous.manifest.job_id!r}, expected "
                 f"{self._manifest.job_id!r}; give each job a location of its own"
             )
-        if previous is not None and not (
-            lineage.witness_key == schema.decode_lineage(previous.values).witness_key
-            and lineage.contains(previous.record.position, values)
-        ):
+        if previous is not None and not previous.is_continued_by(values):
             raise ConflictError(
                 f"the job does not continue the history at {url}, where {previous.describe()}. If its disks "
                 "were lost, run `livestage restore`. To back up its present history, use another URL"
