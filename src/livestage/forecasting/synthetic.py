@@ -6,13 +6,14 @@ from livestage.forecasting.series import FloatArray, Series
 
 INTERVAL_S = 600
 SLOTS_PER_DAY = 86_400 // INTERVAL_S
+DAY_COUNT = 42
 NOISE_MEMORY_SLOTS = 64
 
 
-def generate_traffic(seed: int, series_count: int = 24, day_count: int = 42) -> list[Series]:
+def generate_traffic(seed: int, series_count: int = 24) -> list[Series]:
     """Return `series_count` series whose mean volumes span several orders of magnitude."""
     return [
-        _generate_series(f"cell{index}", np.random.default_rng([seed, index]), day_count * SLOTS_PER_DAY)
+        _generate_series(f"cell{index}", np.random.default_rng([seed, index]), DAY_COUNT * SLOTS_PER_DAY)
         for index in range(series_count)
     ]
 

@@ -163,7 +163,7 @@ class BufferNode(NamespaceNode):
     """The buffers of `module` that are new or resized, such as caches. `ModuleState` stores the others."""
 
     def __init__(self, path: str, module: nn.Module) -> None:
-        self.module, self.built_buffers = module, dict(module._buffers)
+        self.built_buffers = dict(module._buffers)
         super().__init__(path, None, module._buffers)
 
     def track_buffers(self, stored_ids: Container[int]) -> None:

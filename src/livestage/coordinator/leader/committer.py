@@ -97,8 +97,6 @@ class Committer:
         """Generations that step `head + 1` has lost to disagreements."""
         self.disagreeing_stages: tuple[int, ...] = ()
         self.tied_stages: tuple[int, ...] = ()
-        self.incomplete_stages: tuple[int, ...] = ()
-        """Those that lacked the votes of two servers at the last rerun."""
         self.quorum_waits_s: dict[int, float] = {}
         """Those of the head."""
         self.undecided_counts: dict[int, Counter[int]] = {}
@@ -197,9 +195,6 @@ class Committer:
         if not (have_all_voted or has_waited) or now - self._rerun_time <= backoff_s:
             return []
         self.phase, self.disagreeing_stages = VotePhase.RERUN_DUE, tuple(stages)
-        self.incomplete_stages = tuple(
-            s for s, items in enumerate(counted) if not self._fleet.is_quorum(items)
-        )
         tied_groups = {stage: tallies[stage].find_tied_groups() for stage in stages if tallies}
         for stage, groups in tied_groups.items():
             self.undecided_counts.setdefault(stage, Counter()).update(
@@ -344,5 +339,5 @@ class Committer:
 
     def _reset_disagreement(self) -> None:
         self.phase, self.rerun_count = VotePhase.COLLECTING, 0
-        self.disagreeing_stages = self.tied_stages = self.incomplete_stages = ()
+        self.disagreeing_stages = self.tied_stages = ()
         self.undecided_counts = {}
