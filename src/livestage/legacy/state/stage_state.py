@@ -73,6 +73,9 @@ class LegacyStageState(StageState):
                 self.global_variables,
             )
 
+    def _can_passes_read_state(self, model: PipelineModel) -> bool:
+        return self.has_compute_fixes and super()._can_passes_read_state(model)
+
     def _can_update_blockwise(self) -> bool:
         if self.optimizer.optimizer is None or self.optimizer.starts_frozen:
             return False
@@ -138,6 +141,12 @@ class LegacyStageState(StageState):
         values = super()._describe_history(attributes) if self.has_compute_fixes else {}
         values.pop(COMPUTE_VERSION_KEY, None)
         return values
+
+    def get_selected_schedule(self) -> bytes:
+        return b""
+
+    def _select_schedule(self, schedule: bytes) -> None:
+        """The stages exchanged no schedule."""
 
     def _record_schedule(self) -> None:
         if self.has_compute_fixes:
