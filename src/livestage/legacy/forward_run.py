@@ -1,14 +1,12 @@
 """One stage's part of an unmodified module's `forward`, with the headers that earlier releases sent."""
 
 import contextlib
-import functools
-import gc
 import itertools
 import operator
 import random
 import sys
 import traceback
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from types import CodeType, FrameType
 from typing import Any
 
@@ -32,6 +30,8 @@ from livestage.compute.partition.forward_run import (
     call_module,
     intercept_autograd_functions,
     intercept_l1_loss,
+    is_random_operator,
+    suspend_garbage_collection,
 )
 from livestage.compute.partition.results import ResultTable, TensorRecord
 from livestage.legacy.dependencies import Edge, find_dependencies, get_gradient_edges
@@ -97,7 +97,7 @@ class LegacyForwardRun(TorchFunctionMode):
         intercept_autograd_functions()
         if self._has_fixes:
             intercept_l1_loss()
-        with self._contexts, _suspend_garbage_collection():
+        with self._contexts, suspend_garbage_collection():
             self._synchronize_generators()
             token = active_run.set(self)
             try:
@@ -146,7 +146,7 @@ class LegacyForwardRun(TorchFunctionMode):
                 for frame in _list_model_frames()
                 for offsets in cache_code.get(frame.f_code, ())
             )
-            and not _is_random(name)
+            and not is_random_operator(name)
             and not any(
                 type(item) is not torch.Tensor or self._table.contains_tensor(item)
                 for item in tree_leaves(arguments)
@@ -227,13 +227,6 @@ class LegacyForwardRun(TorchFunctionMode):
         return result
 
 
-@functools.cache
-def _is_random(operator_name: str) -> bool:
-    packet = getattr(torch.ops.aten, operator_name, None)
-    overloads: Iterable[str] = getattr(packet, "overloads", tuple)()
-    return any(torch.Tag.nondeterministic_seeded in getattr(packet, name).tags for name in overloads)
-
-
 def _list_model_frames() -> list[FrameType]:
     stack = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
     frames = itertools.takewhile(
@@ -248,15 +241,3 @@ def _list_model_frames() -> list[FrameType]:
 
 def _are_identical(first: list[object], second: list[object]) -> bool:
     return len(first) == len(second) and all(map(operator.is_, first, second))
-
-
-@contextlib.contextmanager
-def _suspend_garbage_collection() -> Iterator[None]:
-    """A collection changes which tensors are referenced, at a time that differs between holders."""
-    was_enabled = gc.isenabled()
-    gc.disable()
-    try:
-        yield
-    finally:
-        if was_enabled:
-            gc.enable()

@@ -1,54 +1,22 @@
 """The global variables and class attributes of a model's code. Each step starts from their built values."""
 
 import functools
-import inspect
-import sys
 import types
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from typing import Any
 
 from torch import nn
 
-from livestage.compute.guards.cache_code import ALL_OFFSETS, find_filling_offsets
-from livestage.compute.guards.generators import Generator
+from livestage.compute.guards.global_variables import GlobalGraph, list_model_modules, list_user_classes
 from livestage.compute.guards.interception import rebind_imported_functions
 from livestage.compute.guards.logged_values import _FlowSearch
 from livestage.compute.guards.source_index import SourceIndex
 from livestage.compute.model import PipelineModel
-from livestage.compute.sources import list_source_modules
 from livestage.compute.state.object_graph import (
     Change,
     GeneratorNode,
-    ObjectGraph,
     get_user_package,
 )
-
-_MEMOIZED_FUNCTION_TYPE = type(functools.cache(int))
-
-
-def list_user_classes(model: PipelineModel, module: nn.Module) -> list[type]:
-    classes = {base for owner in (model, *module.modules()) for base in type(owner).__mro__}
-    return [item for item in classes if get_user_package(item) is not None]
-
-
-class _GlobalGraph(ObjectGraph):
-    def __init__(self, module_names: Collection[str], packages: Collection[str], is_extended: bool) -> None:
-        self._module_names = module_names
-        super().__init__({name: sys.modules.get(name) for name in sorted(module_names)}, packages)
-        if is_extended:
-            self.extend_coverage()
-
-    def _enter_object(self, path: str, value: Any) -> Iterator[tuple[str, Any]]:
-        if isinstance(value, staticmethod | classmethod):
-            return iter([(f"{path}.__func__", value.__func__)])
-        return super()._enter_object(path, value)
-
-    def _has_attributes(self, value: object) -> bool:
-        if isinstance(value, types.ModuleType):
-            return value.__name__ in self._module_names
-        if isinstance(value, type):
-            return value.__module__ in self._module_names
-        return not isinstance(value, nn.Module | PipelineModel) and super()._has_attributes(value)
 
 
 class GlobalVariables:
@@ -57,38 +25,15 @@ class GlobalVariables:
         self._is_extended = is_extended
         classes = list_user_classes(model, module)
         self.packages = {str(get_user_package(item)) for item in classes}
-        prefixes = tuple(f"{name}." for name in list_source_modules(type(model)))
-        self._module_names = {item.__module__ for item in classes}
-        self._module_names |= {name for name in list(sys.modules) if f"{name}.".startswith(prefixes)}
+        self._module_names = list_model_modules(model, classes)
         rebind_imported_functions(self._module_names)
         self.get_source_index = functools.cache(functools.partial(SourceIndex, self._module_names))
         self._is_logged = functools.cache(self._follow_variable)
-        self._graph = _GlobalGraph(self._module_names, self.packages, is_extended)
-        self._memoized_functions = {
-            path: value
-            for path, value in self._graph.objects.items()
-            if type(value) is _MEMOIZED_FUNCTION_TYPE and value.__module__ in self._module_names
-        }
-        self.cache_code = self._find_cache_code()
+        self._graph = GlobalGraph(self._module_names, self.packages, is_extended)
+        self._memoized_functions = self._graph.find_memoized_functions()
+        self.cache_code = self._graph.find_cache_code()
         self._accepted_sizes = dict.fromkeys(self._memoized_functions, 0)
-        # A variable's path depends on the modules that this process has imported, but its name does not.
-        self.generators: list[tuple[str, Generator]] = [
-            (path.rpartition(".")[2], node.target)
-            for path, node in self._graph.nodes.items()
-            if isinstance(node, GeneratorNode)
-        ]
-
-    def _find_cache_code(self) -> dict[types.CodeType, list[range]]:
-        """Return, by function, the bytecode offsets that fill a cache."""
-        objects = self._graph.objects
-        names = frozenset(path.rpartition(".")[2] for path, item in objects.items() if isinstance(item, dict))
-        cache_code = {}
-        for path, item in objects.items():
-            if (is_memoized := path in self._memoized_functions) or isinstance(item, types.FunctionType):
-                code = getattr(inspect.unwrap(item), "__code__", None)
-                if code and (offsets := [ALL_OFFSETS] if is_memoized else find_filling_offsets(code, names)):
-                    cache_code[code] = offsets
-        return cache_code
+        self.generators = self._graph.list_generators()
 
     @property
     def objects(self) -> dict[str, Any]:
@@ -107,7 +52,7 @@ class GlobalVariables:
 
     def accept_changes(self) -> None:
         if self._find_effective_changes():
-            self._graph = _GlobalGraph(self._module_names, self.packages, self._is_extended)
+            self._graph = GlobalGraph(self._module_names, self.packages, self._is_extended)
         for path in self._list_grown_functions():
             self._accepted_sizes[path] = self._memoized_functions[path].cache_info().currsize
 
