@@ -24,7 +24,7 @@ from livestage.provisioning.fleet import FLEET_NAME, FleetConfig
 from livestage.testbed.disks import erase_disk
 
 COMMAND_TIMEOUT_S = 360.0
-VICTIMS = ("holders", "leader", "client", "all_nodes")
+TARGETS = ("holders", "leader", "client", "all_nodes")
 MAX_CRASH_DELAY_S = 0.6
 """After the last trial or the start of a rollback. The change's first step commits within about this time."""
 
@@ -45,7 +45,7 @@ class RevisionEpisodes(OperatorEpisodes):
         self._run_planned("library_upgrade", partial(self._update_job, python=new_python))
         self._run_planned("refused_updates", partial(self._send_refused_updates, old_python))
         changes = [
-            partial(self._run_crash, kind, item) for kind in ("update", "rollback") for item in VICTIMS
+            partial(self._run_crash, kind, item) for kind in ("update", "rollback") for item in TARGETS
         ]
         changes += [
             partial(self._run_planned, "more_shards", partial(self._update_job, data_parallel_size=2)),
@@ -63,10 +63,10 @@ class RevisionEpisodes(OperatorEpisodes):
             run_change()
             self._wait_for_commits()
 
-    def _run_crash(self, kind: str, victim: str) -> None:
+    def _run_crash(self, kind: str, target: str) -> None:
         """An update also changes the precision of the boundaries, on which adjacent stages must agree."""
-        with self._run_phase(f"{kind}_crash_{victim}", MAX_CRASH_STALL_S):
-            self._on_progress = partial(self._crash_victim, victim)
+        with self._run_phase(f"{kind}_crash_{target}", MAX_CRASH_STALL_S):
+            self._on_progress = partial(self._crash_target, target)
             if kind == "update":
                 self._update_job(boundary_bits=self._random.choice((32, 16)))
             else:
@@ -79,15 +79,15 @@ class RevisionEpisodes(OperatorEpisodes):
             yield
             self.wait_for_recovery(name, max_stall_s)
 
-    def _crash_victim(self, victim: str, process: Process) -> None:
+    def _crash_target(self, target: str, process: Process) -> None:
         status = self._recorder.status
         names = {
             "holders": [self._random.choice(stage.holders) for stage in status.stages],
             "leader": [status.leader],
             "client": [],
             "all_nodes": self._cluster.node_names,
-        }[victim]
-        if victim == "client":
+        }[target]
+        if target == "client":
             process.kill()
         with self._hold_fault("kill", names):
             time.sleep(self._random.uniform(0, 2))

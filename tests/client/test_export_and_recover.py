@@ -64,17 +64,17 @@ def test_export_under_load_equals_the_replay_and_survives_a_source_and_the_leade
         cluster.wait_for_holders()
         with train_continuously(cluster):
             exported_step = read_json("export", tmp_path / "weights", cluster=cluster)["step"]
-            victims = [cluster.get_leader(), cluster.get_holders(1)[0]]
+            targets = [cluster.get_leader(), cluster.get_holders(1)[0]]
 
-            def kill_victims(received_bytes, total_bytes):
-                assert not victims or received_bytes < total_bytes
-                cluster.kill_nodes(victims)
-                victims.clear()
+            def kill_targets(received_bytes, total_bytes):
+                assert not targets or received_bytes < total_bytes
+                cluster.kill_nodes(targets)
+                targets.clear()
 
             step = cluster.client.export_snapshot(
-                tmp_path / "full", full_state=True, on_progress=kill_victims
+                tmp_path / "full", full_state=True, on_progress=kill_targets
             )
-            assert not victims
+            assert not targets
         check_against_commit(cluster, tmp_path / "full", step)
         cluster.client.copy_log(tmp_path / "log")
     run_command("replay", tmp_path / "log", "--output", tmp_path / "replayed", "--until-step", exported_step)

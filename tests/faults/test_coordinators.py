@@ -25,12 +25,12 @@ def test_etcd_quorum_is_lost_and_returns(tmp_path):
             run.assert_no_commit(8)
             assert run.history.submissions[-1].step is None
         run.wait_for_steady_state()
-        victims = [run.cluster.get_leader(), run.get_followers()[0]]
-        run.kill_nodes(victims)
+        targets = [run.cluster.get_leader(), run.get_followers()[0]]
+        run.kill_nodes(targets)
         run.assert_no_commit(8)
         assert run.history.submissions[-1].step is None
-        run.wait_for_commits(run.start_nodes(victims[1:]))
-        run.start_nodes(victims[:1])
+        run.wait_for_commits(run.start_nodes(targets[1:]))
+        run.start_nodes(targets[:1])
         run.wait_for_steady_state()
 
     report = run_fault_test(tmp_path, run_body)

@@ -40,20 +40,20 @@ def test_cancelled_drain_ends_no_quarantine_that_starts_meanwhile(tmp_path):
 
     def cancel_drain_during_a_quarantine(run):
         run.wait_for_steady_state()
-        victim = run.get_holders(0)[0]
+        target = run.get_holders(0)[0]
         earlier_status = run.client.get_status()
 
         def is_quarantined():
-            return any(w.name == victim and w.is_quarantined for w in run.client.get_status().workers)
+            return any(w.name == target and w.is_quarantined for w in run.client.get_status().workers)
 
         with run.hold_at_gate(run.get_holders(0), "forward") as arrivals:
             flip_weight(arrivals[0])
         run.wait_until(is_quarantined, "a quarantine")
         with run.cluster.create_client() as client:
             client.get_status = lambda: earlier_status
-            assert client.cancel_drain([victim]) == [victim]
+            assert client.cancel_drain([target]) == [target]
         assert is_quarantined()
-        run.client.uncordon_workers([victim])
+        run.client.uncordon_workers([target])
         run.wait_for_steady_state()
 
     run_fault_test(tmp_path, cancel_drain_during_a_quarantine, holders_per_stage=3 * Setup().shard_count)
@@ -102,24 +102,24 @@ def damage_file(path):
 
 
 def test_flipped_bit_in_each_kind_of_worker_file(tmp_path):
-    """No spare exists and the stage has two holders, so commits resume only once the victim is repaired."""
+    """No spare exists and the stage has two holders, so commits resume only once the target is repaired."""
 
     def run_body(run):
-        victim = run.get_holders(1)[0]
+        target = run.get_holders(1)[0]
         for pattern, index in [("records/*.record", -3), ("checkpoints/*.checkpoint", 0), ("identity", 0)]:
             run.wait_for_steady_state()
-            crash_s, path = flip_bit_and_restart(run, victim, pattern, index)
-            run.wait_for_incident("corruption", victim, path.name)
+            crash_s, path = flip_bit_and_restart(run, target, pattern, index)
+            run.wait_for_incident("corruption", target, path.name)
             run.wait_for_commits(crash_s)
         # Its disk alone now rebuilds the stage.
         run.wait_for_steady_state()
-        (other_holder,) = set(run.get_holders(1)) - {victim}
-        crash_s = run.kill_nodes([victim, other_holder])
+        (other_holder,) = set(run.get_holders(1)) - {target}
+        crash_s = run.kill_nodes([target, other_holder])
         run.start_nodes([other_holder], "empty")
-        run.start_nodes([victim])
+        run.start_nodes([target])
         run.wait_for_commits(crash_s)
-        run.wait_until(lambda: run.get_worker(victim).is_live, "its report")
-        assert run.get_worker(victim).counters.corruption_count == 0
+        run.wait_until(lambda: run.get_worker(target).is_live, "its report")
+        assert run.get_worker(target).counters.corruption_count == 0
 
     run_fault_test(tmp_path, run_body, spare_count=0)
 
@@ -133,19 +133,19 @@ def test_flipped_bit_in_each_kind_of_coordinator_file(tmp_path):
             ("owner.json", 0),
         ]:
             run.wait_for_steady_state()
-            victim = run.get_followers()[0]
+            target = run.get_followers()[0]
             with run.hold_at_gate(run.get_holders(0), "forward"):
                 run.wait_for_status(lambda status: status.tail >= status.head + 4, "queued batches")
-                run.kill_nodes([victim])
-                path = sorted(run.cluster.get_data_directory(victim).glob(pattern))[index]
+                run.kill_nodes([target])
+                path = sorted(run.cluster.get_data_directory(target).glob(pattern))[index]
                 contents = path.read_bytes()
-                run.start_damaged_node(victim, lambda _, path=path: damage_file(path))
+                run.start_damaged_node(target, lambda _, path=path: damage_file(path))
             run.wait_for_commits()
             subject = "log entry" if path.suffix == ".segment" else path.name
-            run.wait_for_incident("coordinator_disk_problem", victim, subject)
+            run.wait_for_incident("coordinator_disk_problem", target, subject)
             if path.suffix != ".batch":
                 run.wait_until(lambda p=path, c=contents: p.read_bytes().startswith(c), f"a repair of {path}")
-            run.wait_for_complete_log(victim)
+            run.wait_for_complete_log(target)
 
     run_fault_test(tmp_path, run_body)
 

@@ -109,18 +109,18 @@ def test_first_result_from_a_flipped_bit_is_applied_and_never_commits(tmp_path, 
     def run_body(run):
         run.slow_down_passes()
         run.wait_for_steady_state()
-        (victim, *others), (_, peer, *_) = run.client.get_status().stages[0].shards
+        (target, *others), (_, peer, *_) = run.client.get_status().stages[0].shards
         run.wait_for_commits()  # The gates close between two steps.
         with contextlib.ExitStack() as stack:
-            with run.hold_at_gate([victim, *others], "forward") as arrivals:
+            with run.hold_at_gate([target, *others], "forward") as arrivals:
                 step = read_blocked_step(arrivals[0])
                 flip_weight(arrivals[0])
                 stack.enter_context(run.hold_at_gate(others, "backward", should_wait=False))
             run.wait_until(lambda: run.get_recorded_step(peer) >= step, "the update from the wrong pieces")
             assert run.recorder.head < step
         run.wait_for_commits()
-        run.wait_for_incident("corruption", victim)
-        run.client.uncordon_workers([victim])
+        run.wait_for_incident("corruption", target)
+        run.client.uncordon_workers([target])
         run.wait_for_steady_state()
 
     run_fault_test(tmp_path, run_body, shard_count=2, holders_per_stage=holder_count, step_period_s=1.5)

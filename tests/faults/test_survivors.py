@@ -17,7 +17,7 @@ LAG_STEP_COUNT = 3
 def keep_only(run, survivors, *, lagging=(), should_restart=False):
     """Destroy the other holders of each stage in `survivors`, which maps a stage to a holder."""
     run.wait_for_steady_state()
-    victims = [name for stage in survivors for name in run.get_holders(stage) if name != survivors[stage]]
+    targets = [name for stage in survivors for name in run.get_holders(stage) if name != survivors[stage]]
     restarted = list(survivors.values()) if should_restart else []
     with run.hold_at_gate(lagging, "forward") as arrivals:
         if lagging:
@@ -25,12 +25,12 @@ def keep_only(run, survivors, *, lagging=(), should_restart=False):
             # With shards, a blocked holder can store the blocked step's record, which has only peers' sums.
             step += run.setup.shard_count > 1
             run.wait_until(lambda: run.recorder.head >= step, "the lag")
-        crash_s = run.kill_nodes(victims + restarted)
+        crash_s = run.kill_nodes(targets + restarted)
         for stage, name in survivors.items():
             assert name in run.history.samples[-1].stages[stage].holders or should_restart
         for name in lagging:
             assert run.get_recorded_step(name) <= run.recorder.head - LAG_STEP_COUNT
-    run.start_nodes(victims, "empty")
+    run.start_nodes(targets, "empty")
     run.start_nodes(restarted)
     run.wait_for_commits(crash_s)
     for stage, name in survivors.items():
@@ -79,21 +79,21 @@ def test_forty_servers_crash_at_once_without_and_with_a_lost_stage(tmp_path):
         stages, names = range(run.setup.stage_count), run.cluster.worker_names
         survivors = [generator.choice(run.get_holders(stage)) for stage in stages]
         last_holder_stage = run.get_holders(3)
-        victims = [name for name in last_holder_stage if name not in survivors]
-        victims += generator.sample([n for n in names if n not in survivors + victims], 40 - len(victims))
-        run.wait_for_commits(run.kill_nodes(victims))
+        targets = [name for name in last_holder_stage if name not in survivors]
+        targets += generator.sample([n for n in names if n not in survivors + targets], 40 - len(targets))
+        run.wait_for_commits(run.kill_nodes(targets))
         assert not any(sample.halt for sample in run.history.samples)
-        run.start_nodes(victims)
+        run.start_nodes(targets)
         run.wait_for_steady_state()
 
         # Former members of the stage can have a recent copy too.
-        victims = [name for name in names if any(run.cluster.get_data_directory(name).glob("*/005-*"))]
+        targets = [name for name in names if any(run.cluster.get_data_directory(name).glob("*/005-*"))]
         survivors = [generator.choice(run.get_holders(stage)) for stage in stages]
-        victims += generator.sample([n for n in names if n not in survivors + victims], 40 - len(victims))
-        run.kill_nodes(victims)
+        targets += generator.sample([n for n in names if n not in survivors + targets], 40 - len(targets))
+        run.kill_nodes(targets)
         wait_for_halt(run, 5)
         run.wait_for_status(lambda status: status.halt and status.halt.stages == (5,), "only stage 5")
-        run.wait_for_commits(run.start_nodes(victims))
+        run.wait_for_commits(run.start_nodes(targets))
 
     settings = {"stage_count": 10, "holders_per_stage": 5, "spare_count": 14}
     report = run_fault_test(tmp_path, run_body, **settings, hidden_width=128, step_period_s=1.0)

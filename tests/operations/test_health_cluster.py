@@ -71,13 +71,13 @@ def test_check_fails_while_only_the_peer_port_of_an_etcd_member_is_cut(tmp_path)
         return any(condition.kind.value == "store_link_down" for condition in status.conditions)
 
     def run_body(run):
-        cluster, (victim, *others) = run.cluster, run.cluster.coordinator_names
-        url = json.loads(cluster.choose_etcd_config(victim).read_text())["listen-peer-urls"]
+        cluster, (target, *others) = run.cluster, run.cluster.coordinator_names
+        url = json.loads(cluster.choose_etcd_config(target).read_text())["listen-peer-urls"]
         wait_until_healthy(cluster)
-        with run.record_fault([victim], "unreachable"):
-            heal = run.network.block_routes(others, [victim], int(url.rpartition(":")[2]))
+        with run.record_fault([target], "unreachable"):
+            heal = run.network.block_routes(others, [target], int(url.rpartition(":")[2]))
             run.wait_for_status(has_link_condition, "etcd to notice the cut", timeout_s=120)
-            assert victim in run_command("status", "--check", cluster=cluster, exit_code=3).stdout
+            assert target in run_command("status", "--check", cluster=cluster, exit_code=3).stdout
             heal()
             wait_until_healthy(cluster)
 

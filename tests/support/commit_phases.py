@@ -26,13 +26,13 @@ def hold_holder(run, name, phase):
 def crash_holder_in_each_commit_phase(run):
     for phase in ("forward", "backward", "update", "voted"):
         learner = prepare_empty_spare(run)
-        victim = run.get_holders(STAGE)[0]
+        target = run.get_holders(STAGE)[0]
         with run.hold_at_gate([learner], run.setup.get_replay_phase("forward"), False) as (arrival,):
-            with hold_votes(run) if phase == "voted" else hold_holder(run, victim, phase) as step:
-                crash_s = run.kill_nodes([victim])
-                run.wait_until(lambda name=victim: name not in run.get_holders(STAGE), "the detection")
+            with hold_votes(run) if phase == "voted" else hold_holder(run, target, phase) as step:
+                crash_s = run.kill_nodes([target])
+                run.wait_until(lambda name=target: name not in run.get_holders(STAGE), "the detection")
             run.wait_until(arrival.exists, "the replacement's first step")
             assert run.recorder.head <= step
             run.kill_nodes([learner])
-        run.start_nodes([victim, learner])
+        run.start_nodes([target, learner])
         run.wait_for_commits(crash_s)

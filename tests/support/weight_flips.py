@@ -24,11 +24,11 @@ def flip_weight(arrival):
 def flip_weight_in_each_stage(run):
     for stage, phase in [(0, "forward"), (1, "backward")]:
         run.wait_for_steady_state()
-        victim = run.get_holders(stage)[0]
+        target = run.get_holders(stage)[0]
         with run.hold_at_gate(run.get_holders(stage), phase) as arrivals:
             flip_weight(arrivals[0])
         run.wait_for_commits()
-        run.wait_for_incident("corruption", victim)
+        run.wait_for_incident("corruption", target)
         run.wait_for_commits()
-        run.client.uncordon_workers([victim])
+        run.client.uncordon_workers([target])
     run.wait_for_steady_state()

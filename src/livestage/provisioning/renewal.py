@@ -46,8 +46,8 @@ _STATUS_TIMEOUT_S = 10.0
 """Covers an election after the restart of an etcd member."""
 _JOINED_ADVICE = f"A joined worker fetches the leader's files every {REFRESH_INTERVAL_S:g} s"
 _UNLISTED_DESCRIPTIONS = {
-    role: f"is still a {duty}, but is not in the fleet file and gets no new files: {advice}"
-    for role, duty, advice in (
+    role: f"is still a {description}, but is not in the fleet file and gets no new files: {advice}"
+    for role, description, advice in (
         (CertificateRole.WORKER, "member of a stage", "drain it, or add it again"),
         (CertificateRole.COORDINATOR, "coordinator", "run `change-coordinators`"),
     )

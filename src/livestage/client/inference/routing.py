@@ -162,7 +162,7 @@ class _Hop:
                 default=_NO_INPUT,
             )
             if stage.is_quorum(_list_sessions(quorum.calls)):
-                self._close_dissenters(quorum)
+                self._close_outvoted_sessions(quorum)
                 return quorum
             self._start_missing_calls(quorum.calls)
 
@@ -227,6 +227,6 @@ class _Hop:
         if self._lost_count >= MAX_LOST_CALL_COUNT and sender.delivery_time < self.calls[0].start_time:
             sender.close(result)
 
-    def _close_dissenters(self, quorum: _Quorum) -> None:
+    def _close_outvoted_sessions(self, quorum: _Quorum) -> None:
         for call in [call for calls in self._votes.values() for call in calls if call not in quorum.calls]:
             call.session.close(AttemptError(f"{call.description} returned another result than its quorum"))

@@ -111,8 +111,8 @@ class StagePlan:
         if roster.head == 0 or self.index in roster.recovering_stages:
             return QUORUM_SIZE - copy_count if roster.head else math.inf
         # The head can be reached from the state of such a learner, which may not reach it itself.
-        stranded = [s for s in self.stage.learners if s.is_live and s.is_verified and not s.is_staying]
-        limit = len(self.sources) or sum(s.version >= roster.retention_floor for s in stranded)
+        departing = [s for s in self.stage.learners if s.is_live and s.is_verified and not s.is_staying]
+        limit = len(self.sources) or sum(s.version >= roster.retention_floor for s in departing)
         if len(self.sources) == 1 and not (self.sources[0].is_effective and self.sources[0].is_staying):
             limit = QUORUM_SIZE
         elif len(self.sources) == 1 and roster.is_sharded:

@@ -74,8 +74,8 @@ def _should_copy_again(learner: Server, roster: Roster, limits: VersionLimits) -
     max_lag_s = TIMEOUTS.demotion_s
     is_late = learner.version < roster.head or limits.running_s > max_lag_s
     has_time = roster.unix_time - learner.member.migration_time < 2 * roster.step_time_s
-    is_worthwhile = roster.copy_s < max_lag_s < roster.step_time_s / OVERDUE_STEP_FACTOR
-    return is_late and has_time and is_worthwhile and not roster.is_step_blocked
+    is_copy_faster = roster.copy_s < max_lag_s < roster.step_time_s / OVERDUE_STEP_FACTOR
+    return is_late and has_time and is_copy_faster and not roster.is_step_blocked
 
 
 def _list_successors(stage: StageServers, head: int) -> list[Server]:

@@ -1,7 +1,8 @@
 """Compares the fleet with the desired state, and returns the differences. Pure functions of a roster.
 
 Stages choose in the order of their deadlines. Each takes the best server that is free, or whose stage stays
-better off than the taker. `retirement.py` decides whether that server can leave. See journal/reconciler.md.
+better off than the recipient. `retirement.py` decides whether that server can leave.
+See journal/reconciler.md.
 """
 
 import heapq
@@ -91,14 +92,14 @@ def _choose_server(
     best: Server | None = None
     best_cost: tuple[float, ...] = (math.inf,)
     for server in sorted(spares, key=lambda spare: spare.disk_stage != plan.index):
-        misfit = (plan.lacks_speed and not server.is_fast, *plan.get_crowding(server))
-        if (0, 0.0, False, False, *misfit) >= best_cost:
+        mismatch = (plan.lacks_speed and not server.is_fast, *plan.get_crowding(server))
+        if (0, 0.0, False, False, *mismatch) >= best_cost:
             continue
         owner = plan if server.disk_stage is None or roster.can_create_state else plans[server.disk_stage]
         is_reserved = owner.stage.is_short_of_holders() and server.host not in owner.hosts
         if owner is not plan and is_reserved and owner.is_short >= plan.is_short:
             continue  # Commits wait for its stage, of which it has a part.
-        cost = (*_get_risk(plan, server), *misfit)
+        cost = (*_get_risk(plan, server), *mismatch)
         if cost < best_cost and _is_acceptable(plan, server):
             best, best_cost = server, cost
         if not any(best_cost):
@@ -153,18 +154,20 @@ def _get_risk(plan: StagePlan, server: Server) -> tuple[int, float, bool, bool]:
     return level, failure.end_time if failure and level else 0.0, is_unprobed, may_be_dead
 
 
-def _list_offered_members(roster: Roster, donor: StagePlan, taker: StagePlan) -> list[Server]:
-    """Return the members without which `donor` is still better off than `taker` is now."""
-    offered = _list_idle_learners(roster, donor, taker) if taker.is_short and not taker.is_lost else []
-    if taker.is_short or (taker.has_vacancy and len(donor.effective) >= len(taker.members) + 2):
+def _list_offered_members(roster: Roster, donor: StagePlan, recipient: StagePlan) -> list[Server]:
+    """Return the members without which `donor` is still better off than `recipient` is now."""
+    offered = (
+        _list_idle_learners(roster, donor, recipient) if recipient.is_short and not recipient.is_lost else []
+    )
+    if recipient.is_short or (recipient.has_vacancy and len(donor.effective) >= len(recipient.members) + 2):
         offered += filter(donor.keeps_quorum_without, donor.effective)
-    elif taker.lacks_speed and donor.fast_count > max(donor.fast_target, QUORUM_SIZE + 1):
+    elif recipient.lacks_speed and donor.fast_count > max(donor.fast_target, QUORUM_SIZE + 1):
         # One move at a time, since the donor takes a slow member in return.
-        is_steady = taker.members == taker.stage.holders and not (
-            taker.stage.learners or donor.stage.learners
+        is_steady = recipient.members == recipient.stage.holders and not (
+            recipient.stage.learners or donor.stage.learners
         )
         offered += filter(donor.keeps_quorum_without, _list_fast_members(donor) if is_steady else ())
-    elif taker.target > roster.holders_per_stage and len(taker.members) == QUORUM_SIZE:
+    elif recipient.target > roster.holders_per_stage and len(recipient.members) == QUORUM_SIZE:
         offered += (server for server in donor.effective if donor.hosts[server.host] > 1)
     return [server for server in offered if server.member.stage == donor.index]
 
@@ -179,17 +182,19 @@ def _list_fast_members(donor: StagePlan) -> list[Server]:
     return [server for server in slowdowns if slowdowns[server] <= limit and not server.has_changed_stage]
 
 
-def _list_idle_learners(roster: Roster, donor: StagePlan, taker: StagePlan) -> list[Server]:
+def _list_idle_learners(roster: Roster, donor: StagePlan, recipient: StagePlan) -> list[Server]:
     """A stage keeps its running copies, and the most advanced ones that it needs.
 
-    A lost stage needs one as soon as a holder returns, so it keeps it until `taker` must start its own copy.
+    A lost stage needs one as soon as a holder returns, so it keeps it until `recipient` must start its copy.
     """
-    if donor.index in roster.recovering_stages or any(s.is_slow and s.written_bytes for s in taker.lagging):
+    if donor.index in roster.recovering_stages or any(
+        s.is_slow and s.written_bytes for s in recipient.lagging
+    ):
         return []  # Two stages with slow copies would take each other's learners in turn.
     learners = [s for s in donor.members + donor.lagging if s in donor.stage.learners]
     kept_count = max(0, QUORUM_SIZE - sum(not s.member.drain for s in donor.sources or donor.stage.holders))
     if donor.is_lost:
-        is_due = not taker.hosts and taker.loss_s <= TIMEOUTS.absence_s + roster.copy_s
+        is_due = not recipient.hosts and recipient.loss_s <= TIMEOUTS.absence_s + roster.copy_s
         kept_count = 0 if is_due else max(1, kept_count)
     return [
         server
@@ -219,11 +224,11 @@ def _rank_holder(roster: Roster, plan: StagePlan, server: Server) -> tuple[objec
     return defects, is_replaced, plan.get_crowding(server), is_behind, server.is_late, history
 
 
-def _rank_member(taker: StagePlan, donor: StagePlan, server: Server) -> tuple[int, ...]:
+def _rank_member(recipient: StagePlan, donor: StagePlan, server: Server) -> tuple[int, ...]:
     """The one whose move costs least comes first."""
-    new, old, member = taker.get_crowding(server), donor.get_crowding(server), server.member
+    new, old, member = recipient.get_crowding(server), donor.get_crowding(server), server.member
     loss = (server.is_staying and not server.is_deferred, -len(donor.effective), member.role is Role.HOLDER)
     use = (server.has_reached_neighbors, not server.is_departing)
-    level, _, is_unprobed, _ = _get_risk(taker, server)
-    is_missed = server.is_fast and donor.has_slow_surplus and not taker.is_short
+    level, _, is_unprobed, _ = _get_risk(recipient, server)
+    is_missed = server.is_fast and donor.has_slow_surplus and not recipient.is_short
     return level, is_unprobed, is_missed, *loss, *use, new[0] - old[0], new[1] - old[1], -member.replica_index
