@@ -7,12 +7,13 @@ vector math). `audit` names the operators that reach any other.
 
 import functools
 import os
-import warnings
+from collections.abc import Callable
 
 import torch
 
 from livestage.compute.numerics import _native, fourier
 from livestage.compute.numerics.convolution import CONVOLUTION_KERNELS
+from livestage.compute.numerics.kernel_registry import replace_kernel, wrap_kernel
 from livestage.compute.numerics.linear_algebra import decompose_qr
 from livestage.compute.numerics.threaded_operators import install_threaded_operators
 from livestage.compute.numerics.threads import set_core_count
@@ -21,13 +22,12 @@ from livestage.protocol.errors import LivestageError
 NUMERICS_PROFILE = "x86-64-v3/1"
 """Recorded in every log. Any change to an operator's bits needs a new version."""
 
-_PYTHON_KERNELS = {
+_PYTHON_KERNELS: dict[str, Callable[..., object]] = {
     "linalg_qr": decompose_qr,
     "_fft_c2c": fourier.transform_complex,
     "_fft_r2c": fourier.transform_real,
     "_fft_c2r": fourier.transform_to_real,
 }
-_library = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
 
 
 def activate_profile(core_count: int = 1) -> None:
@@ -82,10 +82,7 @@ def _replace_kernels() -> None:
             f"numerics profile {NUMERICS_PROFILE} cannot replace MKL in libtorch_cpu.so of PyTorch "
             f"{torch.__version__}: {error}. Install the official Linux x86-64 wheel"
         ) from error
-    with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", "(?s).*Overriding a previously registered kernel")
-        for name, kernel in _PYTHON_KERNELS.items():
-            _library.impl(name, kernel, "CPU")  # type: ignore[no-untyped-call]
-        for name, replacement in CONVOLUTION_KERNELS.items():
-            wrapper = functools.partial(replacement, torch.library.get_kernel(f"aten::{name}", "CPU"))
-            _library.impl(name, wrapper, "CPU", with_keyset=True)  # type: ignore[no-untyped-call]
+    for name, kernel in _PYTHON_KERNELS.items():
+        replace_kernel(name, "CPU", kernel)
+    for name, wrapper in CONVOLUTION_KERNELS.items():
+        wrap_kernel(name, "CPU", wrapper)

@@ -1,7 +1,6 @@
 """Lets PyTorch split an operator over the cores, where every split gives the bits of one thread."""
 
 import functools
-import warnings
 from collections.abc import Callable
 from typing import Any
 
@@ -9,14 +8,13 @@ import torch
 
 from livestage.compute.numerics import _native
 from livestage.compute.numerics.fast_operators import FAST_KERNELS, are_fast_operators_enabled
+from livestage.compute.numerics.kernel_registry import wrap_kernel
 from livestage.compute.numerics.threads import get_core_count
 
 MIN_PART_ELEMENT_COUNT = 1 << 15
 """PyTorch's `GRAIN_SIZE`. It would merge smaller parts, which moves their boundaries."""
 PART_ALIGNMENT = 16
 """Elementwise kernels take two AVX2 vectors at a time, and round a part's remaining elements differently."""
-
-_library = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
 
 
 def _count_elementwise_parts(*tensors: torch.Tensor) -> int:
@@ -50,12 +48,8 @@ _PART_COUNTERS: dict[str, Callable[..., int]] = {
 @functools.cache
 def install_threaded_operators() -> None:
     """`are_fast_operators_enabled` also needs this."""
-    with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", "(?s).*Overriding a previously registered kernel")
-        for name, count_parts in _PART_COUNTERS.items():
-            kernel = torch.library.get_kernel(f"aten::{name}", "CPU")
-            wrapper = functools.partial(_run_operator, kernel, FAST_KERNELS.get(name), count_parts)
-            _library.impl(name, wrapper, "CPU", with_keyset=True)  # type: ignore[no-untyped-call]
+    for name, count_parts in _PART_COUNTERS.items():
+        wrap_kernel(name, "CPU", _run_operator, FAST_KERNELS.get(name), count_parts)
 
 
 def _run_operator(

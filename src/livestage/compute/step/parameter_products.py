@@ -4,7 +4,6 @@
 """
 
 import functools
-import warnings
 from collections.abc import Mapping
 from contextvars import ContextVar
 from typing import Any, NamedTuple
@@ -12,10 +11,10 @@ from typing import Any, NamedTuple
 import torch
 from torch import nn
 
+from livestage.compute.numerics.kernel_registry import wrap_kernel
 from livestage.compute.step.linear import DeferredLinear
 
 _TRANSPOSING_NODES = ("TBackward0", "TransposeBackward0", "PermuteBackward0")
-_library = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
 
 
 class ProductKey(NamedTuple):
@@ -39,13 +38,8 @@ def create_product_key(weight: nn.Parameter, bias: nn.Parameter | None, is_trans
 @functools.cache
 def install_product_operators() -> None:
     """Without `active_products`, the wrappers behave as the originals do."""
-    with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", "(?s).*Overriding a previously registered kernel")
-        for name in "mm", "addmm":
-            wrapper = functools.partial(
-                _run_product, torch.library.get_kernel(f"aten::{name}", "AutogradCPU")
-            )
-            _library.impl(name, wrapper, "AutogradCPU", with_keyset=True)  # type: ignore[no-untyped-call]
+    for name in "mm", "addmm":
+        wrap_kernel(name, "AutogradCPU", _run_product)
 
 
 def _run_product(kernel: Any, keys: object, *tensors: torch.Tensor, **factors: float) -> Any:
