@@ -124,14 +124,11 @@ class BucketLocation:
     def _convert_errors(self, path: str) -> Iterator[None]:
         from pyarrow import ArrowException
 
-        from livestage.feed.files.bucket_source import CREDENTIAL_VARIABLES
+        from livestage.feed.files.bucket_source import redact_credentials
 
         try:
             yield
         except FileNotFoundError:
             raise
         except (OSError, ArrowException) as error:
-            text = str(error)
-            for secret in filter(None, map(os.environ.get, CREDENTIAL_VARIABLES.values())):
-                text = text.replace(secret, "***")
-            raise LivestageError(f"{self.url}/{path}: {text}") from None
+            raise LivestageError(f"{self.url}/{path}: {redact_credentials(str(error))}") from None

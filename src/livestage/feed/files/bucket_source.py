@@ -53,6 +53,12 @@ def create_file_system() -> pyarrow.fs.S3FileSystem:
     )
 
 
+def redact_credentials(text: str) -> str:
+    for secret in filter(None, map(os.environ.get, CREDENTIAL_VARIABLES.values())):
+        text = text.replace(secret, "***")
+    return text
+
+
 @contextmanager
 def _convert_errors(key: str) -> Iterator[None]:
     try:
@@ -60,10 +66,7 @@ def _convert_errors(key: str) -> Iterator[None]:
     except FileNotFoundError:
         raise FileChangedError(f"s3://{key} was removed while it was read") from None
     except (OSError, pyarrow.ArrowException) as error:
-        text = str(error)
-        for secret in filter(None, map(os.environ.get, CREDENTIAL_VARIABLES.values())):
-            text = text.replace(secret, "***")
-        raise ReadError(f"s3://{key} cannot be read: {text}") from None
+        raise ReadError(f"s3://{key} cannot be read: {redact_credentials(str(error))}") from None
 
 
 def _get_signature(info: pyarrow.fs.FileInfo) -> Signature:
