@@ -168,6 +168,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Design review](design-review.md)
 - [Review against the dependencies](dependency-review.md)
 - [Review of the caveats](caveat-review.md)
+- [The size of the source](source-size.md)
 - [A new user's trial](new-user-trial.md)
 
 ## Bugs
