@@ -131,7 +131,8 @@ def measure_priority(options, priority):
         (feeder := threading.Thread(target=feed_batches)).start()
         stack.callback(feeder.join)
         stack.callback(is_done.set)
-        cluster.wait_for_step(3, 120)
+        head = cluster.wait_for_status(lambda status: WORKER_NAME in status.stages[0].holders, 120).head
+        cluster.wait_for_step(head + 4, 120)  # Its first steps have normal priority.
         statuses.clear()
         loss = 1 - measure_competitors(options, cores, radio_cgroup) / alone_s
         samples = list(statuses)

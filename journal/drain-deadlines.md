@@ -49,6 +49,26 @@ On real processes, with the scenario of the problem, on a loaded host:
 | 7.5 | Before | 1 | 0, stage lost | | |
 | 7.5 | After | 5 | 5 | 4.4 to 4.6 | 1.8 to 3.4 |
 
+## Copies behind one bottleneck
+
+A trial with four leaving holders, 45 s of notice and copies of 12 s lost its stage once on saturated cores. The first suspect was the idle priority, but that fleet has `"normal"`.
+The trial delays packets in a process, which beside 30 busy loops on two cores waited for a core for 43 of the 45 s. Round trips took 0.2 to 1.5 s, and etcd lost its majority at times. With that process on a free core
+and the nodes as loaded, the drain ended after 33 s. With nodes that got 3% of a core each, the stage was kept too.
+
+But the four copies had ended together, and the queue assumed a link for each holder. In the simulator, with one uplink for the four holders, the stage was lost with 20 and 30 s of notice.
+Now only one copy runs while none would end a handoff time before the last deadline. The holders at the deadline, over two seeds with and without shards:
+
+| Notice (s) | Uplinks | Before | Now | Now, with the estimate times 1.25 |
+|---|---|---|---|---|
+| 20, 30 | One | 0 | 1 | 1 |
+| 40 | One | 1 | 1 | 1 |
+| 13 | Separate | 0 to 2 | 1 | 1 |
+| 15 | Separate | 3 or 4 | 1 | 1 |
+| 17 | Separate | | 3 | 1 |
+
+So a notice that barely fits a copy now costs a second copy after the deadline, and the factor was dropped because it widens that range. With the starved relay, the stage was still lost in one of four runs,
+in which almost no packet passed for 30 s. One copy alone then got only 3 to 4 of 10 Mbps, because its window takes jitter above 0.1 s for a queue. That was not changed.
+
 ## Not built
 
 - A hold from the notice on is simpler, but stalls for a whole copy, 12 s at full size, however long the notice is.

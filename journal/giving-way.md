@@ -38,6 +38,45 @@ competitor, the worker was still a live holder, and the job had not halted. A st
 
 A local cluster uses `"normal"`: its nodes are each other's competitors, and its faults signal a process group, which an idle executor leaves.
 
+## Bounded work keeps its priority
+
+At first an executor was idle from its fork, so building, loading and replaying got 1.4% of a busy core too. On busy hosts, fleets did not start and `update` timed out.
+No fault test showed it, since none ran the default. Without privileges a niceness cannot be lowered, so the priority can change only once in a process.
+
+| An executor gives way | Why not |
+|---|---|
+| For each call, through its autogroup, which can be raised again | A host allows ten such writes a second, and a cgroup has no autogroups |
+| Once its worker is a holder | A learner with half a core may never reach the head, and would take that half forever |
+| After a fixed CPU time | No value fits both a small stage and a replay of 14 s |
+| **After the steps that were committed at its first step, and two more** | Chosen. The limit follows the head while commits or a drain's deadline wait for the learner |
+
+The first three were not built. A new revision's executor starts again at normal priority. One that replaces a hung or crashed executor does not, since the watchdog restarts a starved call repeatedly.
+Inference is idle from its start. The slice and a small CPU request lower the whole worker, so there the rule changes nothing against other workloads.
+
+With two holders and a busy competitor in another session, that lost 1.9% and 3.0% in 10 s.
+
+## A starved holder
+
+Training once stalled for 11 and 13 s beside one starved holder of three. Without shards, the simulator shows no stall at 70 times the compute time. With shards, the holder keeps its shard, since its worker
+sends heartbeats, until the step is overdue: 4 s, or three step latencies. The original runs left no logs, so this is their likely cause, not a proven one.
+
+A timeout on calls cannot tell starvation from a large batch. So a worker with idle priority samples its executor in each tick: a runnable thread, and under a tenth of a core for 0.25 s.
+The leader then gives its shard to others for the rest of that step, if they can commit. The longest step, with two shards:
+
+| | Frozen | Starved, before | Starved, now |
+|---|---|---|---|
+| Simulator, three holders | 1.3 s | 4.6 s | 1.3 s |
+| Simulator, five holders | 1.0 s | 3.8 s | 1.0 s |
+| The same with `update_delay = 1` | 0.8 s | 4.7 s | 0.8 s |
+| `radio_competitor.py --holders 3 --shards 2`, one run each | | 4.3 s, and 7 steps in 10 s | 0.9 s, and 26 steps |
+
+**Still open.** A starved holder that falls behind becomes a learner, and its worker downloads copies and step records at normal priority. On loopback, with 77 MB of state and 32-bit gradients, the competitor lost
+14 to 24% in 10 to 12 s that had a copy, and 11% in 75 s. Before both changes it lost 15 and 17% beside such a learner, and 5.0% while the stalled job kept the holder. With the slice, it lost 2.9%.
+
+## DSCP
+
+A mark helps only where routers have a class for it, and heartbeats share the marked connections, so a class without bandwidth would cost the worker its role. The default is therefore 0. The gain was not measured.
+
 ## I/O priority
 
 Checkpoints are direct writes, so the writing thread's class applies. Only those writes are idle. A sync is not, since it can hold the file system's
