@@ -8,7 +8,7 @@ import pytest
 
 from livestage.feed import cursors, used_schemas
 from livestage.feed.files import access
-from livestage.feed.schema import Layout, Role
+from livestage.feed.schema import Layout, Role, SchemaError
 from livestage.feed.source import Position, SourceChangedError
 from livestage.feed.stated_keys import MAX_HISTORY_BYTES
 from livestage.protocol.batches import (
@@ -18,7 +18,7 @@ from livestage.protocol.batches import (
     encode_batch,
     read_cursor,
 )
-from tests.feed.receivers import HEADER, append_text, format_rows
+from tests.feed.receivers import HEADER, ValueModel, append_text, format_rows
 from tests.feed.trials import compress_file, replace_file, wait_for_stable_signatures
 
 
@@ -281,17 +281,65 @@ def write_regions(path, indices, region):
     [(",", ";"), ("NA", '"NA"'), (".50", ".5"), ("time", "tick")],
     ids=["delimiter", "quotes", "digits", "title"],
 )
-def test_moved_and_saved_file_is_not_fed_again_if_its_roles_are_inferred_differently(trial, replacement):
-    """`region` is empty by the first file, and text by both. The second loss needs the newer cursor."""
+def test_moved_and_saved_file_is_not_fed_again_if_a_key_replaces_an_inferred_role(trial, replacement):
+    """`region` is empty by the first file, and text by a key. The second loss needs the newer cursor."""
     path = write_regions(trial.spool / "a.csv", range(4), "NA")
     trial.run_feed()
     replace_file(path, path.read_text().replace(*replacement), "b.csv")
     write_regions(trial.spool / "a2.csv", range(4, 8), "EU")
-    for _ in range(2):
+    trial.state_path.unlink()
+    with pytest.raises(SchemaError, match="'EU' is not a finite number"):
+        trial.run_feed()
+    for keys in ({"columns": {"region": Role.TEXT}}, {}):
         trial.state_path.unlink()
         with pytest.raises(SourceChangedError, match=r"b\.csv starts with rows that were fed"):
-            trial.run_feed()
+            trial.run_feed(**keys)
         assert trial.list_indices() == list(range(8))
+
+
+@pytest.mark.parametrize("is_first_file_deleted", [False, True])
+def test_model_gets_the_same_columns_without_a_state_file(trial, monkeypatch, is_first_file_deleted):
+    """The later files have a numeric `site`, an ambiguous `day` and another order of columns."""
+    frames = record_frames(monkeypatch)
+    (path := trial.spool / "a.csv").write_text("value,site,day\n1000,A1,13/01/2024\n")
+    trial.run_feed()
+    if is_first_file_deleted:
+        path.unlink()
+    trial.state_path.unlink()
+    (trial.spool / "b.csv").write_text("value,site,day\n1001,007,01/02/2024\n")
+    (trial.spool / "a2.csv").write_text("site,value,day\n008,1002,14/02/2024\n")
+    trial.run_feed()
+    assert [list(frame) for frame in frames] == [["value", "site", "day"]] * 3
+    assert [(frame.site[0], frame.day[0].month) for frame in frames] == [("A1", 1), ("008", 2), ("007", 2)]
+
+
+@pytest.mark.parametrize("should_forget", [False, True])
+def test_wide_table_in_another_order_is_refused_without_a_state_file(trial, monkeypatch, should_forget):
+    monkeypatch.setattr(used_schemas, "MAX_PACKED_BYTES", 0)
+    frames = record_frames(monkeypatch)
+    (trial.spool / "a.csv").write_text("value,load\n1000,1\n1001,2\n")
+    trial.run_feed()
+    trial.state_path.unlink()
+    (path := trial.spool / "b.csv").write_text("load,value\n3,1002\n")
+    for _ in range(2):
+        with pytest.raises(SourceChangedError, match=r"lacks the order of the model's columns, and .*b\.csv"):
+            trial.run_feed()
+    if not should_forget:
+        path.write_text("value,load\n1002,3\n")
+    trial.run_feed(should_forget=should_forget)
+    assert trial.list_indices() == [0, 1, 2]
+    assert list(frames[-1]) == (["load", "value"] if should_forget else ["value", "load"])
+
+
+def record_frames(monkeypatch):
+    frames, build_batch = [], ValueModel.build_batch
+
+    def record_frame(model, rows):
+        frames.append(rows)
+        return build_batch(model, rows)
+
+    monkeypatch.setattr(ValueModel, "build_batch", record_frame)
+    return frames
 
 
 @pytest.mark.parametrize("change", ["none", "file_is_missing", "schema_differs", "both"])

@@ -1,7 +1,7 @@
 """The cursor that each batch carries: where the feed is after it. The job stores it with the batch."""
 
 import itertools
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -41,6 +41,8 @@ class RowsCursor(Struct, frozen=True, array_like=True, tag=f"rows/{CURSOR_FORMAT
     """From `UsedSchemas`."""
     has_unlogged_positions: bool = False
     """Whether a later batch must have positions that neither this one nor an earlier one has."""
+    order_digests: tuple[int, int] = (0, 0)
+    """From `compute_order_digests`, for the newest order of columns, in case `schemas` is too large."""
 
 
 class WindowsCursor(Struct, frozen=True, array_like=True, tag=f"series/{CURSOR_FORMAT_VERSION}"):
@@ -73,6 +75,12 @@ def decode_cursor(text: str, cursor_type: type[AnyCursor], producer: str) -> Any
             f"the last batch of producer {producer!r} has the cursor {text[:40]!r}, which is from another "
             "program, another kind of model, or a run that differs in --steps"
         ) from error
+
+
+def compute_order_digests(names: Sequence[str]) -> tuple[int, int]:
+    """Return the digest of the sorted `names`, and that of their order."""
+    first, second = (xxhash.xxh32_intdigest(msgspec.json.encode(item)) for item in (sorted(names), names))
+    return first, second
 
 
 def list_cursors(batch: bytes | memoryview) -> list[str]:

@@ -27,6 +27,7 @@ from livestage.feed.state import FeedState
 from livestage.feed.stated_keys import extend_history, unpack_history
 from livestage.feed.stream import ResumeOptions, Stream
 from livestage.feed.submission import Submitter
+from livestage.feed.used_schemas import restore_last_schema
 from livestage.protocol.errors import InvalidInputError
 
 REJECTED_ROWS_SUFFIX = ".rejected.csv"
@@ -51,8 +52,12 @@ def feed_stream(
     path: Location, batcher: Batcher, submitter: Submitter, state: FeedState, options: StreamOptions
 ) -> Stream:
     """Return when the source has ended."""
+    decoded = RowsCursor()
+    if submitter.resumed_cursor is not None and not isinstance(batcher, SeriesBatcher):
+        decoded = decode_cursor(submitter.resumed_cursor, RowsCursor, submitter.progress.producer)
+    restore_last_schema(decoded.schemas, state.properties)
     stored, records = state.properties.schema, state.index.records
-    stated, earlier_columns = _restore_keys(batcher, submitter, state, options)
+    stated, earlier_columns = _restore_keys(decoded, state, options)
     schema = stated if stored is None else merge_schemas(stored, stated)
     if stored and schema != stored:
         state.index.add_earlier_schemas([stored])
@@ -86,18 +91,13 @@ def feed_stream(
     return stream
 
 
-def _restore_keys(
-    batcher: Batcher, submitter: Submitter, state: FeedState, options: StreamOptions
-) -> tuple[Schema, set[str]]:
+def _restore_keys(cursor: RowsCursor, state: FeedState, options: StreamOptions) -> tuple[Schema, set[str]]:
     """Record the stated keys. Return them with those of the cursor, if the state file is older than that.
 
     Also return the columns that earlier keys name.
     """
     stated, known = options.stated_schema, state.properties.stated_keys
-    packed, text = RowsCursor().stated_keys, submitter.resumed_cursor
-    if text is not None and not isinstance(batcher, SeriesBatcher):
-        packed = decode_cursor(text, RowsCursor, submitter.progress.producer).stated_keys
-    history = unpack_history(packed, [known, extend_history(known, stated)])
+    history = unpack_history(cursor.stated_keys, [known, extend_history(known, stated)])
     if history is None and not options.resume.should_forget_positions:
         raise SourceChangedError(
             f"{state.path} lacks the schema's keys with which earlier rows were read, and the cursor has "

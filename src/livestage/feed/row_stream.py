@@ -5,7 +5,7 @@ from collections import deque
 
 from msgspec import structs
 
-from livestage.feed.cursors import PositionTable, RowsCursor, decode_cursor
+from livestage.feed.cursors import PositionTable, RowsCursor, compute_order_digests, decode_cursor
 from livestage.feed.model_updates import ModelCodeError
 from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.source import Chunk, Position, SourceChangedError
@@ -25,6 +25,8 @@ class RowStream(Stream):
         self._queued_count = 0
         self._obsolete_ids: list[int] = []
         """Of stored chunks that the source replaces. They stay until it has accepted its input."""
+        self._order_digests: tuple[int, int] | None = None
+        """Those of the cursor, if neither it nor the state file has the order of the columns."""
 
     def finish_run(self) -> int:
         if not self._submitter.progress.last_sequence:
@@ -39,6 +41,7 @@ class RowStream(Stream):
         if decoded.has_unlogged_positions or self._submitter.resumed_cursor is None:
             table.unlogged = dict.fromkeys(table.positions)
         self._restore_schemas(decoded)
+        self._order_digests = None if self.batcher.column_orders else decoded.order_digests
         read = self._read_positions = dict(table.positions)
         for chunk_id, chunk in self._state.read_chunks():
             count = chunk.count_rows_before(read.get(chunk.partition, Position()))
@@ -111,7 +114,7 @@ class RowStream(Stream):
 
     def _add_chunk(self, chunk: Chunk) -> None:
         if len(chunk):
-            self.batcher.check_columns(chunk.rows)
+            self._check_order(chunk.rows.source_name, self.batcher.check_columns(chunk.rows))
         chunk_id, _ = self._state.append_chunk(chunk)
         self._finish_pass()
         if not len(chunk):
@@ -121,6 +124,16 @@ class RowStream(Stream):
         self._queue.append((chunk_id, chunk))
         self._queued_count += len(chunk)
         self._submit_queue()
+
+    def _check_order(self, source_name: str, order: tuple[str, ...]) -> None:
+        if (expected := self._order_digests) is None or self._options.should_forget_positions:
+            return
+        if (digests := compute_order_digests(order))[0] == expected[0] and digests != expected:
+            raise SourceChangedError(
+                f"{self._state.path} lacks the order of the model's columns, and {source_name} has another",
+                f"Restore that file, or give {source_name} the order of the first file that was fed. If the "
+                "model selects columns by name, pass --forget-positions",
+            )
 
     def _finish_pass(self) -> None:
         self._state.delete_chunks(self._obsolete_ids)
@@ -158,7 +171,11 @@ class RowStream(Stream):
             return batch
 
         def create_cursor(_: bytes) -> RowsCursor:
-            return structs.replace(cursor, has_unlogged_positions=len(attached) < len(self._table.unlogged))
+            return structs.replace(
+                cursor,
+                has_unlogged_positions=len(attached) < len(self._table.unlogged),
+                order_digests=compute_order_digests(self.batcher.column_orders[-1]),
+            )
 
         try:
             self._submitter.submit_next(build_batch, create_cursor)
