@@ -5,6 +5,7 @@ import random
 from collections import Counter
 from functools import partial
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +14,8 @@ from livestage.client.inference import attempt, routing, sessions
 from livestage.client.inference.attempt import Attempt
 from livestage.client.inference.routing import MAX_RETAINED_COUNT
 from livestage.client.inference.sessions import AttemptError
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.executors import ModelError
 from livestage.protocol.inference import (
     ActivationRequest,
     ActivationResponse,
@@ -211,6 +214,40 @@ def test_miscomputing_holder_changes_no_result(monkeypatch, name):
     corrupt_outputs(fleet.holders[name])
     fleet.run_batches(30)
     assert 0 < fleet.holders[name].pass_count < 10
+
+
+def raise_on_batch(holder, batch):
+    def begin_step(spec, data):
+        if spec.step == batch:
+            raise ModelError("IndexError")
+        Holder.begin_step(holder, spec, data)
+
+    holder.begin_step = begin_step
+
+
+@pytest.mark.parametrize("name", ["0-0", "1-0", "2-1"])
+def test_exception_on_one_holder_is_outvoted(monkeypatch, name):
+    fleet = Fleet(monkeypatch, quorum_size=2)
+    fleet.holders[name].forward = mock.Mock(side_effect=ModelError("IndexError"))
+    fleet.run_batches(30)
+    assert fleet.holders[name].forward.called
+
+
+def test_exception_on_one_of_two_holders_ends_only_the_attempt(monkeypatch):
+    fleet = Fleet(monkeypatch, holder_count=2, quorum_size=2)
+    raise_on_batch(fleet.holders["1-0"], 0)
+    with pytest.RaisesGroup(pytest.RaisesExc(AttemptError, match="disagree")):
+        fleet.run_batches(1)
+
+
+@pytest.mark.parametrize(("holder_count", "quorum_size"), [(1, 1), (2, 2), (3, 2)])
+def test_exception_on_a_quorum_fails_the_call(monkeypatch, holder_count, quorum_size):
+    fleet = Fleet(monkeypatch, holder_count=holder_count, quorum_size=quorum_size)
+    for name in fleet.names[1]:
+        raise_on_batch(fleet.holders[name], 7)
+    with pytest.raises(ExceptionGroup) as group:
+        fleet.run_batches(30)
+    assert group.group_contains(InvalidInputError, match="stage 1 .* IndexError")
 
 
 def test_activations_that_change_after_their_digest_change_no_result(monkeypatch):

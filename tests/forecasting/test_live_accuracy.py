@@ -33,7 +33,7 @@ class Fleet(FleetForecaster):
     def __init__(self, path, **options):
         job = create_forecaster_job(1, 2, patch_count=2, patch_length=4, **options)
         self.options, self._client, self._predict_options = load_forecaster_options(job), self, {}
-        self._follow_update, self._min_step = lambda manifest: False, 1
+        self._follow_update = lambda manifest: False
         self.path, self.slot_count, self.step, self.on_predict = path, 0, 0, lambda: None
         path.write_text("time,load\n")
 

@@ -16,8 +16,10 @@ import safetensors.torch
 import torch
 from msgspec.structs import replace
 
-from livestage.client import ConflictError
+from livestage.client import ConflictError, UnavailableError
+from livestage.client.updates import apply_manifest
 from livestage.client.validation import store_fleet_result
+from livestage.compute.manifest import build_revised_manifest
 from livestage.compute.model import load_model
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.evaluation import load_forecaster
@@ -304,6 +306,44 @@ def test_fleet_that_waits_for_a_restore_gives_no_forecast_and_ends_no_periodic_c
             assert not isinstance(error.value, InvalidInputError)
         with pytest.raises(ConflictError, match="no longer has step 1"):
             store_fleet_result(client, result)
+
+
+def test_forecast_after_an_update_or_a_rollback_equals_the_export_or_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr("livestage.client.inference.runner.MAX_RETRY_COUNT", 0)
+    append_rows(data := tmp_path / "load.csv", ["cell0"], range(-60, 0), 1_700_000_000)
+    job, series = replace(JOB, holders_per_stage=2), load_series(data)
+
+    def update_job(config):
+        apply_manifest(client, build_revised_manifest(client.get_current_manifest(), config))
+
+    def train_step():
+        sequence = client.get_last_sequence("test") + 1
+        client.wait_for_commit(client.submit_batch(create_batch(sequence), "test", sequence), 60)
+
+    def assert_forecast_equals_export():
+        refresh = forecaster.forecast_series(lambda _: series)
+        path = tmp_path / "export.safetensors"
+        assert client.export_snapshot(path) == refresh.step
+        expected = [row.value for row in iterate_forecasts(load_forecaster(path), series)]
+        assert refresh.forecasts[0].values[:, 0].tolist() == expected
+
+    def assert_refusal_until_next_step():
+        with pytest.raises(UnavailableError, match="revision 2 has other model code or options"):
+            forecaster.forecast_series(lambda _: series)
+        assert client.validate_model([create_batch(0)]).loss > 0
+        train_step()
+        assert_forecast_equals_export()
+
+    with LocalCluster(tmp_path / "cluster", job, 4) as cluster:
+        client, forecaster = cluster.client, FleetForecaster(cluster.client)
+        train_step()
+        update_job(replace(job, spike_factor=20.0))
+        assert_forecast_equals_export()
+        update_job(job := replace(job, options=job.options | {"log_scale": not OPTIONS.log_scale}))
+        update_job(replace(job, spike_factor=30.0))
+        assert_refusal_until_next_step()
+        run_command("rollback", "--to-step", 1, "--yes", cluster=cluster)
+        assert_refusal_until_next_step()
 
 
 def test_command_refuses_a_model_without_windows(tmp_path):

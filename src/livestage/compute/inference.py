@@ -22,7 +22,9 @@ from livestage.compute.partition.building import iterate_tensors
 from livestage.compute.partition.evaluation_mode import set_evaluation_mode
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.attributes import StoredAttributes
+from livestage.compute.state.image_values import REVISION_KEY
 from livestage.compute.state.stage_state import MODEL_ROOT
+from livestage.compute.state.values import decode_values
 from livestage.compute.step.losses import (
     compute_scalar_loss,
     declares_loss_weight,
@@ -33,13 +35,15 @@ from livestage.compute.step.passes import MODEL_CODE_LOCK, BuiltStage, Phase, St
 from livestage.compute.tensors import PayloadLayout, read_tensor_bytes
 from livestage.protocol.digests import Buffer, compute_digest
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.executors import OutdatedWeightsError
 from livestage.protocol.inference import TENSOR_EXTENSION_CODE, TENSOR_NAME, InferenceOptions, ResultKind
 from livestage.protocol.job import JobManifest
 from livestage.protocol.records import StepSpec
 from livestage.protocol.releases import resolve_import_seeds
+from livestage.protocol.revisions import get_model_revision
 from livestage.protocol.state import StateImage
 from livestage.protocol.validation import LOSS_NAME, MAX_METRIC_COUNT, METRIC_NAME_PATTERN, MetricSums
-from livestage.storage.state_layout import TensorKind
+from livestage.storage.state_layout import TensorKind, read_trailer
 from livestage.transport.frames import MAX_PAYLOAD_BYTES
 
 MAX_BATCH_OUTPUT_BYTES = MAX_PAYLOAD_BYTES - (1 << 20)
@@ -51,6 +55,7 @@ class InferenceExecutor(TorchStageExecutor):
 
     def __init__(self, manifest: JobManifest, stage: int, options: InferenceOptions) -> None:
         self._options = options
+        self._model_revision = get_model_revision(manifest)
         self._output_bytes = 0
         config = msgspec.structs.replace(
             manifest.config, matmul_precision="float32", uses_import_seeds=resolve_import_seeds(manifest)
@@ -90,6 +95,8 @@ class InferenceExecutor(TorchStageExecutor):
 
     def load(self, image: StateImage) -> None:
         """Copy the weights, so that training can reuse the memory of `image`."""
+        if self._options.result_kind is not ResultKind.METRICS:  # A validation evaluates the newest code.
+            self._check_revision(image)
         module = self.module
         own_tensors = {parameter: parameter.data for parameter in module.parameters()}
         self.built.state.contract = None
@@ -108,6 +115,14 @@ class InferenceExecutor(TorchStageExecutor):
         if self._options.matmul_precision == "int8":
             quantize_linear_layers(module, self._model)
         self._create_contract()  # Its snapshot has the evaluation mode.
+
+    def _check_revision(self, image: StateImage) -> None:
+        revision = decode_values(read_trailer(image.data).values).get(REVISION_KEY, 0)
+        if revision < self._model_revision:
+            raise OutdatedWeightsError(
+                f"the weights are those of revision {revision}, and revision {self._model_revision} has "
+                "other model code or options; predictions continue once a step has trained"
+            )
 
     def _discard_unexported_state(self) -> None:
         """An export has only the `state_dict`, which includes the persistent buffers that steps assigned."""

@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from livestage.protocol.errors import CorruptDataError, InvariantError
-from livestage.protocol.executors import TemplateRefusalError
+from livestage.protocol.executors import OutdatedWeightsError, TemplateRefusalError
 from livestage.protocol.records import Reduction
 from livestage.protocol.releases import ReleaseSpec
 from livestage.protocol.state import StateDescriptor
@@ -33,7 +33,8 @@ PING = b"ping"
 """A packet on the control socket, which the template sends back."""
 
 PRESERVED_ERRORS = {
-    error_type.__name__: error_type for error_type in (InvariantError, CorruptDataError, TemplateRefusalError)
+    error_type.__name__: error_type
+    for error_type in (InvariantError, CorruptDataError, TemplateRefusalError, OutdatedWeightsError)
 }
 """The exceptions that keep their type in the worker, because the model is not their cause."""
 

@@ -50,8 +50,6 @@ class FleetForecaster:
         self._manifest = client.get_current_manifest()
         check_model_code(self._manifest)
         self.options = _load_window_options(self._manifest)
-        self._min_step = 1 if self._manifest.config.initial_snapshot is None else 0
-        """A fleet that waits for `livestage restore` runs step 0, which must replace no trained forecasts."""
 
     def forecast_series(self, read_series: Callable[[AnyWindowOptions], Iterable[Series]]) -> Refresh:
         """`read_series` is called again if an update changes the options."""
@@ -65,11 +63,10 @@ class FleetForecaster:
         outputs, step = self._client.predict(
             build_batches, result_kind=ResultKind.FORECAST, **self._predict_options
         )
-        if step < self._min_step:
+        if step == 0:  # A fleet that waits for a restore cannot be told from a new job.
             raise LivestageError(
-                "the job is at step 0, so its weights are untrained; feed it, or run `livestage restore`"
+                "the job is at step 0 and has not trained; feed it, or run `livestage restore`"
             )
-        self._min_step = min(step, 1)
         forecasts: list[SeriesForecast] = []
         remaining = iter(outputs)
         for group in groups:

@@ -18,6 +18,10 @@ class TemplateRefusalError(ModelError):
     """A restarted template cannot compute the job. The next `load` or `initialize` starts another."""
 
 
+class OutdatedWeightsError(Exception):
+    """No step has trained the image since an update of the model, so its export predicts something else."""
+
+
 class ExecutorExitError(Exception):
     """The executor process is gone. The message names the signal or the exit status."""
 

@@ -24,7 +24,7 @@ _FIXED_MANIFEST_FIELDS = (
     "initial_snapshot_digests",
     "initial_snapshot_checksum",
 )
-_UPGRADE_FIELDS = ("legacy_revision", "initial_options_patch", "batch_revision")
+_HISTORY_FIELDS = ("legacy_revision", "initial_options_patch", "batch_revision", "model_revision")
 _SPLIT_FIELDS = ("stages", "split_revision")
 FIXED_JOB_KEYS = ("seed", "build_version", "initial_snapshot", "untied_parameters")
 SPLIT_JOB_KEYS = ("stage_count", "split_points", "stage_layers")
@@ -124,6 +124,11 @@ def get_batch_revision(manifest: JobManifest) -> int:
     return revision - 1 if is_upgrade else revision
 
 
+def get_model_revision(manifest: JobManifest) -> int:
+    """Return a revision since which the model's code and options are those of `manifest`."""
+    return get_batch_revision(manifest) if manifest.model_revision is UNSET else manifest.model_revision
+
+
 def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None:
     for name in names:
         if (value := getattr(new, name)) != (expected := getattr(old, name)):
@@ -135,7 +140,7 @@ def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None
 def describe_changes(old: JobManifest, new: JobManifest) -> list[str]:
     """Return one line for each job key, fingerprint probe and batch tensor that differs."""
     documents = (
-        _create_document(item) | dict.fromkeys((*_UPGRADE_FIELDS, *_SPLIT_FIELDS, "grown_state_sizes"))
+        _create_document(item) | dict.fromkeys((*_HISTORY_FIELDS, *_SPLIT_FIELDS, "grown_state_sizes"))
         for item in (old, new)
     )
     return list(_iterate_changes("", *documents))

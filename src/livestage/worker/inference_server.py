@@ -69,8 +69,10 @@ class _Session:
 
 class _BatchResult(NamedTuple):
     input_digest: bytes
-    output_digest: bytes
-    output: bytes
+    output_digest: bytes = b""
+    output: bytes = b""
+    model_error: str | None = None
+    """The client compares it like an output, so the session continues."""
 
 
 def _load_image(executor: SupervisedExecutor, image: StateImage) -> None:
@@ -83,9 +85,14 @@ def _run_batch(
 ) -> _BatchResult:
     input_digest = compute_digest(activations) if activations else b""
     inputs = split_payloads(activations) if activations else None
-    executor.begin_step(spec, batch)
     indices = range(spec.microbatch_count)
-    output = join_payloads([executor.forward(index, inputs[index] if inputs else b"") for index in indices])
+    try:
+        executor.begin_step(spec, batch)
+        output = join_payloads(
+            [executor.forward(index, inputs[index] if inputs else b"") for index in indices]
+        )
+    except ModelError as error:
+        return _BatchResult(input_digest, model_error=str(error))
     return _BatchResult(input_digest, compute_digest(output), output)
 
 
@@ -219,11 +226,12 @@ class InferenceServer:
             if request.call is InferenceCall.LOAD:
                 session.version = request.version
             session.batch_count += request.call is InferenceCall.FORWARD
-            input_digest, output_digest, payload = result or (b"", b"", b"")
-            if result is not None and not session.is_last_stage:
+            input_digest, output_digest, payload, error = result or _BatchResult(b"")
+            if output_digest and not session.is_last_stage:
                 session.outputs[request.request_id], payload = payload, output_digest
             session.running_request = None
-            send_response(InferenceOutcome.SUCCESS, payload=payload, input_digest=input_digest)
+            outcome = InferenceOutcome.SUCCESS if error is None else InferenceOutcome.MODEL_ERROR
+            send_response(outcome, error or "", payload, input_digest=input_digest)
             self._start_next_call(session)
 
         def handle_error(error: Exception) -> None:

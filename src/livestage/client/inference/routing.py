@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from livestage.client.inference.sessions import AttemptError, BusyError, Call, LostCallError, Session
 from livestage.protocol.environment import Messenger
-from livestage.protocol.errors import LivestageError
+from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.inference import ActivationSource, InferenceCall
 from livestage.protocol.quorum import Hosts, get_servers
 from livestage.protocol.records import StepSpec
@@ -97,6 +97,8 @@ class _Quorum(NamedTuple):
 
 
 _NO_INPUT = _Quorum(b"", ())
+_MODEL_ERROR = b""
+"""The vote of a call in which the model raised an exception. No result is empty."""
 
 
 class _InputLostError(Exception):
@@ -162,6 +164,8 @@ class _Hop:
                 default=_NO_INPUT,
             )
             if stage.is_quorum(_list_sessions(quorum.calls)):
+                if isinstance(error := quorum.calls[0].result.result(), LivestageError):
+                    raise error
                 self._close_outvoted_sessions(quorum)
                 return quorum
             self._start_missing_calls(quorum.calls)
@@ -213,7 +217,9 @@ class _Hop:
             self._start_call(expected[-1])
 
     def _handle_result(self, call: Call, sender: Session) -> None:
-        if not isinstance(result := call.result.result(), LivestageError):
+        if isinstance(result := call.result.result(), InvalidInputError):
+            result = _MODEL_ERROR
+        if not isinstance(result, LivestageError):
             sender.delivery_time = time.monotonic()
             self._stage.durations_s.append(sender.delivery_time - call.start_time)
             self._voters.append(call.session)

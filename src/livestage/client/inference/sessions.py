@@ -28,11 +28,7 @@ class LostCallError(AttemptError):
     """A message did not arrive. The session is intact."""
 
 
-_ERROR_TYPES = {
-    InferenceOutcome.BUSY: BusyError,
-    InferenceOutcome.INTERRUPTED: AttemptError,
-    InferenceOutcome.MODEL_ERROR: InvalidInputError,
-}
+_SESSION_ERROR_TYPES = {InferenceOutcome.BUSY: BusyError, InferenceOutcome.INTERRUPTED: AttemptError}
 
 
 @dataclass(eq=False)
@@ -99,14 +95,17 @@ class Session:
         call, poll_time = self.calls.get(response.request_id), self._poll_times.pop(response.request_id, None)
         if response.request_id == self._close_id:
             self.close_confirmed.set()
-        elif response.outcome is not InferenceOutcome.SUCCESS:
+        elif response.outcome in _SESSION_ERROR_TYPES:
             subject = (
                 f"the session of stage {self.stage} on {self.name}" if call is None else call.description
             )
-            self.close(_ERROR_TYPES[response.outcome](f"{subject} failed: {response.error}"), call)
+            self.close(_SESSION_ERROR_TYPES[response.outcome](f"{subject} failed: {response.error}"), call)
         elif call is not None:
             call.input_digest = response.input_digest
-            self._finish_call(call, response.payload)
+            if response.outcome is InferenceOutcome.MODEL_ERROR:
+                self._finish_call(call, InvalidInputError(f"{call.description} failed: {response.error}"))
+            else:
+                self._finish_call(call, response.payload)
         elif poll_time is not None:
             for call in list(self.calls.values()):
                 is_overdue = call.request_id < response.request_id and call.input_deadline <= poll_time
