@@ -86,6 +86,8 @@ def test_fleet_of_joined_workers_trains_restarts_without_a_token_and_replaces_a_
         previous = JoinedWorker(duplicate[2], token, "first", tmp_path / "first")
         with pytest.raises(AccessDeniedError, match=r"is revoked.*a live worker has it"):
             asyncio.run(previous.refresh_files())
+        replaced = list_join_arguments(cluster, token, "first", tmp_path / "first")
+        assert "a live worker has it" in run_command(*replaced, exit_code=1).stderr.splitlines()[-1]
 
         run_command("token", "--revoke", token, cluster=cluster)
         late = list_join_arguments(cluster, token, "late", tmp_path / "late")

@@ -55,6 +55,10 @@ _FINAL_ERRORS = {
 }
 
 
+class RevokedWorkerError(AccessDeniedError):
+    """The worker's key is revoked, and the leader refuses another key for its name."""
+
+
 class JoinedWorker:
     def __init__(
         self,
@@ -122,6 +126,8 @@ class JoinedWorker:
         while True:
             try:
                 await self.refresh_files()
+            except RevokedWorkerError:
+                raise
             except (LivestageError, OSError) as error:
                 log_event("certificate_refresh_failed", error=str(error))
             await asyncio.sleep(REFRESH_INTERVAL_S)
@@ -136,7 +142,9 @@ class JoinedWorker:
             try:
                 await self._join_with_token()
             except LivestageError as token_error:
-                raise type(error)(f"{error}. Joining again failed: {token_error}") from None
+                is_final = str(error).endswith(" is revoked") and isinstance(token_error, ConflictError)
+                error_type = RevokedWorkerError if is_final else type(error)
+                raise error_type(f"{error}. Joining again failed: {token_error}") from None
 
     async def _join_with_token(self) -> None:
         if self._token_path is None:
