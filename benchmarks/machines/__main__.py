@@ -8,7 +8,7 @@ The scenario gives the job, the fleet's size and the planned events: `leave` dra
     python -m benchmarks.machines node FLEET HOST --observer CLIENT      # on each other machine and boot
     python -m benchmarks.machines run SCENARIO FLEET OUTPUT              # on the client machine
     python -m benchmarks.machines report FLEET HOST --observer CLIENT    # on each, once its node is killed
-    python -m benchmarks.machines check SCENARIO OUTPUT
+    python -m benchmarks.machines check SCENARIO OUTPUT --isolated NODE  # for each paused or partitioned node
 
 `prepare` takes the coordinators' hosts first, then the servers'. Each new fleet needs a new observer,
 which lets each etcd member create its data only once.
@@ -141,10 +141,12 @@ def run_load(scenario_path: Path, directory: Path, output: Path, export: bool = 
 
 
 @app.command("check")
-def check_output(scenario_path: Path, output: Path, replay: bool = True) -> None:
+def check_output(
+    scenario_path: Path, output: Path, replay: bool = True, isolated: list[str] | None = None
+) -> None:
     from benchmarks.machines.recorded_run import check_run, load_run
 
-    timeline, results = load_run(output)
+    timeline, results = load_run(output, isolated or ())
     summary = check_run(load_scenario(scenario_path), output, timeline, results, replay)
     print(msgspec.json.encode(summary).decode())
     raise typer.Exit(int(bool(summary["violations"] or results["client_errors"])))

@@ -1,7 +1,7 @@
 """Detects faults without the product: every machine sends heartbeats and disk reports to an observer.
 
-A gap between heartbeats is a fault. It is a crash if the boot identifier changes, and otherwise a pause or a
-partition. All times are the observer's.
+A gap between heartbeats is a crash if the boot identifier changes. Any other gap can result from the job's
+load, so it is a fault only on a node that was paused or partitioned on purpose. All times are the observer's.
 """
 
 import contextlib
@@ -11,7 +11,7 @@ import socketserver
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, TypeVar
@@ -34,7 +34,7 @@ Address = tuple[str, int]
 
 
 def compute_heartbeat_interval(node_count: int) -> float:
-    """A large fleet sends fewer each, because datagrams that the observer drops count as faults."""
+    """A large fleet sends fewer each, because datagrams that the observer drops look like a gap."""
     return min(max(HEARTBEAT_INTERVAL_S, node_count / TARGET_HEARTBEATS_PER_S), MAX_HEARTBEAT_INTERVAL_S)
 
 
@@ -133,7 +133,9 @@ class Observer:
             self._output.write(json.dumps(item | {"unix_s": time.time()}) + "\n")
 
 
-def add_observations(history: History, directory: Path, time_zero_unix_s: float) -> None:
+def add_observations(
+    history: History, directory: Path, time_zero_unix_s: float, isolated_nodes: Collection[str]
+) -> None:
     heartbeats, reports = defaultdict(list), []
     for line in (directory / OBSERVATIONS_FILE).read_text().splitlines():
         item = json.loads(line)
@@ -148,7 +150,12 @@ def add_observations(history: History, directory: Path, time_zero_unix_s: float)
                 history.faults.append(
                     Fault(node=node, kind="crash", start_s=start_s, end_s=end_s, disk=after["disk"])
                 )
-            elif end_s - start_s > MAX_HEARTBEAT_GAP_S and end_s > 0 and start_s < history.end_s:
+            elif (
+                node in isolated_nodes
+                and end_s - start_s > MAX_HEARTBEAT_GAP_S
+                and end_s > 0
+                and start_s < history.end_s
+            ):
                 history.faults.append(Fault(node=node, kind="unreachable", start_s=start_s, end_s=end_s))
         if items[-1]["time_s"] < history.end_s - MAX_HEARTBEAT_GAP_S:
             history.faults.append(Fault(node=node, kind="crash", start_s=items[-1]["time_s"]))

@@ -5,7 +5,7 @@ import json
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -138,10 +138,10 @@ class RecordedRun:
         (self._output_directory / RUN_FILE).write_bytes(msgspec.json.encode(results))
 
 
-def load_run(directory: Path) -> tuple[Timeline, dict[str, Any]]:
+def load_run(directory: Path, isolated_nodes: Collection[str] = ()) -> tuple[Timeline, dict[str, Any]]:
     """Return the timeline with the observed faults, and the contents of `RUN_FILE`."""
     history, results = load_history(directory), json.loads((directory / RUN_FILE).read_text())
-    observation.add_observations(history, directory, results["time_zero_unix_s"])
+    observation.add_observations(history, directory, results["time_zero_unix_s"], isolated_nodes)
     return Timeline(history), results
 
 

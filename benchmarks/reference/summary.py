@@ -26,7 +26,8 @@ def compute_summary(
     outages: dict[str, Outage],
     usages: list[dict[str, Any]],
 ) -> dict[str, Any]:
-    timeline, results = load_run(directory)
+    frozen_nodes = [name for name, outage in outages.items() if outage.kind == "freeze"]
+    timeline, results = load_run(directory, frozen_nodes)
     history, drains, migrations = timeline.history, results["drains"], results["migrations"]
     released = {item["node"] for item in drains if (item["duration_s"] or math.inf) < item["notice_s"]}
 

@@ -10,7 +10,7 @@ All were found by the review of weakened tests at 5548648.
 | The sharded fault matrix was not in CI | Partly fixed in de9b485: `make test` runs `test_crash_phases.py` with shards, but no other file of `tests/faults` |
 | A missing program or package skipped a test | That fails with `CI=true` |
 | Five cases of consecutive series with an unknown id column were removed | Removed in 14d38a7. Restored in `test_merged_series.py` with their assertions, and all five are expected to fail. A refusal would also stop a text or a number that changes once, such as a firmware or a capacity, which [looks the same](feed-indistinguishable-inputs.md). Only text ids with different levels stop the feed |
-| On separate machines, a heartbeat gap over 0.8 s counts as a fault, which raises the checker's limit from 5 to 30 s | Open, in `benchmarks/machines/observation.py` |
+| On separate machines, a heartbeat gap over 0.8 s counts as a fault, which raises the checker's limit from 5 to 30 s | Fixed: only on a node that `check --isolated` names. Earlier runs were not checked again |
 | The tests that a slow call is left running accept one interruption | The change in 72fb0bf was right. Until it returns, a slow call [looks like a hang on every holder](../slow-calls.md), which P4 must end within 30 s. So no rule passes both the old test and `test_calls_that_hang_on_every_holder_are_restarted`. The tests require exactly one restart, and no delay with three holders |
 | The test of a flapping link adds drops until it has three demotions | Since 4b6aa33. The added drops are right, since no promise bounds a promotion, but they could hide a kind of drop that never demotes. Now each 4 s drop that hits a holder must demote it. See below |
 | The audit accepted most failed exports | An export may now fail only during a stall of over 30 s, or with `UnavailableError` of the audit's 3 s client. Checked in one run of `crash_leader` with 11 exports, and by a mutation |

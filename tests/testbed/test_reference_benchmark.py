@@ -9,6 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.machines.observation import OBSERVATIONS_FILE, add_observations
+from livestage.testbed.checking.history import History
+
 REPOSITORY = Path(__file__).parents[2]
 
 
@@ -41,6 +44,21 @@ def test_trains_through_a_reclaim_and_a_return(tmp_path: Path) -> None:
     assert (summary["drain_s"]["count"], summary["missed_deadlines"]) == (1, 0)
     assert summary["migration_s"]["count"] >= 1
     assert summary["snapshots_match_replay"] == {"export.safetensors": True, "final.safetensors": True}
+
+
+def test_heartbeat_gap_is_a_fault_only_after_a_crash_or_on_an_isolated_node(tmp_path: Path) -> None:
+    heartbeats = [
+        {"node": node, "unix_s": time_s, "boot_id": str(node == "crashed" and time_s), "disk": "keep"}
+        for node in ("busy", "crashed", "paused")
+        for time_s in (1, 5)
+    ]
+    (tmp_path / OBSERVATIONS_FILE).write_text("\n".join(map(json.dumps, heartbeats)))
+    history = History(coordinators=[], warmup_step_count=0, end_s=5)
+    add_observations(history, tmp_path, 0.0, ["paused"])
+    assert {fault.node: fault.kind for fault in history.faults} == {
+        "crashed": "crash",
+        "paused": "unreachable",
+    }
 
 
 def test_refuses_a_fleet_that_the_reclaim_leaves_too_small(tmp_path: Path) -> None:
