@@ -3,6 +3,7 @@
 import contextlib
 import csv
 import io
+import json
 import signal
 import subprocess
 import threading
@@ -306,6 +307,7 @@ def test_fleet_that_waits_for_a_restore_gives_no_forecast_and_ends_no_periodic_c
             assert not isinstance(error.value, InvalidInputError)
         with pytest.raises(ConflictError, match="no longer has step 1"):
             store_fleet_result(client, result)
+        assert json.loads(run_command("validate", data, "--json", cluster=cluster).stdout)["step"] == 0
 
 
 def test_forecast_after_an_update_or_a_rollback_equals_the_export_or_is_refused(tmp_path, monkeypatch):
@@ -328,7 +330,9 @@ def test_forecast_after_an_update_or_a_rollback_equals_the_export_or_is_refused(
         assert refresh.forecasts[0].values[:, 0].tolist() == expected
 
     def assert_refusal_until_next_step():
-        with pytest.raises(UnavailableError, match="revision 2 has other model code or options"):
+        with pytest.raises(
+            UnavailableError, match=r"failed: the weights are those of revision [01], and revision 2"
+        ):
             forecaster.forecast_series(lambda _: series)
         assert client.validate_model([create_batch(0)]).loss > 0
         train_step()

@@ -16,7 +16,12 @@ from livestage.executor.messages import PRESERVED_ERRORS, ImageReference, Method
 from livestage.executor.template import ExecutorTemplate
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvariantError
-from livestage.protocol.executors import ExecutorExitError, ModelError, TemplateRefusalError
+from livestage.protocol.executors import (
+    ExecutorExitError,
+    ModelError,
+    OutdatedWeightsError,
+    TemplateRefusalError,
+)
 from livestage.protocol.inference import InferenceOptions
 from livestage.protocol.records import Reduction, StepSpec
 from livestage.protocol.releases import RecordedSpec
@@ -149,7 +154,10 @@ class InferenceProcessExecutor(ProcessExecutor):
 
     def load(self, image: StateImage) -> None:
         process = self._get_process()
-        process.load_image(image)
+        try:
+            process.load_image(image)
+        except OutdatedWeightsError as error:  # It needs no traceback.
+            raise OutdatedWeightsError(str(error).rpartition("Error: ")[2].strip()) from None
         process.release_image()
 
 
