@@ -218,6 +218,28 @@ def test_positions_that_a_batch_has_no_room_for_follow_in_later_ones(trial, monk
     assert trial.list_indices() == list(range(20))
 
 
+def test_runs_of_one_batch_each_log_the_remaining_positions(trial, monkeypatch):
+    monkeypatch.setattr(cursors, "MAX_CURSOR_BYTES", 500)
+    monkeypatch.setattr(cursors, "MAX_ATTACHED_POSITIONS", 8)
+    for index in range(24):
+        trial.write_rows(f"{index:02}.csv", index, index + 1)
+    trial.run_feed(rows_per_batch=24)
+    for index in range(24, 28):
+        if index == 27:
+            trial.state_path.unlink()
+        trial.write_rows(f"{index}.csv", index, index + 1)
+        trial.run_feed()
+    assert trial.list_indices() == list(range(28))
+
+
+def test_cursor_with_all_fields_has_at_most_the_maximum_size(trial, monkeypatch):
+    for index, limit in enumerate(range(400, 480, 4)):
+        monkeypatch.setattr(cursors, "MAX_CURSOR_BYTES", limit)
+        trial.write_rows(f"{index:02}.csv", 2 * index, 2 * index + 2)
+        trial.run_feed(rows_per_batch=2)
+        assert len(read_cursor(trial.cluster.batches[-1])) <= limit
+
+
 @pytest.mark.parametrize(("tensor_count", "attached_count"), [(1, 1024), (500, 512), (1000, 0)])
 def test_attached_positions_leave_room_for_the_tensors_and_the_cursor(tensor_count, attached_count):
     table, generator = cursors.PositionTable(), random.Random(0)

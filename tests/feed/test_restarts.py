@@ -357,11 +357,9 @@ def test_cursor_has_the_documented_digests(trial):
     partition = f"{first:016x}{text_digest >> 16:012x}"
     total = xxhash.xxh3_64_intdigest(f"{partition} 2 {second}".encode())
     expected = ["rows/1", total, {partition: [2, second, "a.csv", ""]}, [{"columns": {"site": "text"}}]]
-    *items, (_, packed), has_unlogged_positions, order_digests = json.loads(
-        read_cursor(trial.cluster.batches[0])
-    )
+    *items, (_, packed), unlogged_count, order_digests = json.loads(read_cursor(trial.cluster.batches[0]))
     (schema,), column_orders = msgspec.msgpack.decode(zlib.decompress(base64.b85decode(packed)))
-    assert has_unlogged_positions is False and column_orders == [["value", "site", "load"]]
+    assert unlogged_count == 0 and column_orders == [["value", "site", "load"]]
     names = b'["load","site","value"]', b'["value","site","load"]'
     assert order_digests == list(map(xxhash.xxh32_intdigest, names))
     assert items == expected and schema["columns"] == {"value": "number", "site": "text", "load": "number"}

@@ -39,8 +39,8 @@ class RowsCursor(Struct, frozen=True, array_like=True, tag=f"rows/{CURSOR_FORMAT
     """From `pack_history`."""
     schemas: tuple[int, str] = (0, "")
     """From `UsedSchemas`."""
-    has_unlogged_positions: bool = False
-    """Whether a later batch must have positions that neither this one nor an earlier one has."""
+    unlogged_count: int = 0
+    """The positions that no batch has yet are among so many at the end of the sorted partitions."""
     order_digests: tuple[int, int] = (0, 0)
     """From `compute_order_digests`, for the newest order of columns, in case `schemas` is too large."""
 
@@ -122,10 +122,8 @@ class PositionTable:
         """Also return the positions that must be stored before the cursor is submitted."""
         count = max(RECENT_PARTITION_COUNT, len(self._changed))
         keys = pack_history(stated_keys)
-        size, recent = (
-            len(msgspec.json.encode(RowsCursor(self.digest, {}, keys, schemas))),
-            dict[str, Position](),
-        )
+        largest = RowsCursor(self.digest, {}, keys, schemas, len(self.positions), (1 << 32, 1 << 32))
+        size, recent = len(msgspec.json.encode(largest)), dict[str, Position]()
         for partition in itertools.islice(reversed(self.positions), count):
             position = self.positions[partition]
             if (size := size + len(msgspec.json.encode({partition: position}))) > MAX_CURSOR_BYTES:
@@ -140,13 +138,18 @@ class PositionTable:
 
     def attach_positions(self, batch: bytes) -> tuple[bytes, list[str]]:
         """Add the unlogged positions that the header has room for, and also return their partitions."""
-        partitions = list(itertools.islice(self.unlogged, MAX_ATTACHED_POSITIONS))
+        partitions = sorted(self.unlogged)[:MAX_ATTACHED_POSITIONS]
         while partitions:
             packed = pack_value({partition: self.positions[partition] for partition in partitions})
             if len(packed) <= count_free_header_bytes(batch) - _RESERVED_HEADER_BYTES:
                 return attach_metadata(batch, POSITIONS_KEY, packed), partitions
             del partitions[len(partitions) // 2 :]
         return batch, []
+
+    def count_unlogged(self, attached: Iterable[str]) -> int:
+        """Return the `unlogged_count` of a batch that has the `attached` partitions."""
+        first = min(self.unlogged.keys() - attached, default=None)
+        return 0 if first is None else sum(partition >= first for partition in self.positions)
 
 
 def _compute_digest(partition: str, position: Position) -> int:

@@ -38,8 +38,8 @@ class RowStream(Stream):
         producer = self._submitter.progress.producer
         decoded = RowsCursor() if cursor is None else decode_cursor(cursor, RowsCursor, producer)
         self._table = table = self._load_table(decoded, cursor)
-        if decoded.has_unlogged_positions or self._submitter.resumed_cursor is None:
-            table.unlogged = dict.fromkeys(table.positions)
+        unlogged_count = decoded.unlogged_count if self._submitter.resumed_cursor else len(table.positions)
+        table.unlogged = dict.fromkeys(sorted(table.positions, reverse=True)[:unlogged_count])
         self._restore_schemas(decoded)
         self._order_digests = None if self.batcher.column_orders else decoded.order_digests
         read = self._read_positions = dict(table.positions)
@@ -173,7 +173,7 @@ class RowStream(Stream):
         def create_cursor(_: bytes) -> RowsCursor:
             return structs.replace(
                 cursor,
-                has_unlogged_positions=len(attached) < len(self._table.unlogged),
+                unlogged_count=self._table.count_unlogged(attached),
                 order_digests=compute_order_digests(self.batcher.column_orders[-1]),
             )
 
