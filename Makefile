@@ -6,6 +6,8 @@ NATIVE_SOURCES := $(wildcard src/livestage/compute/numerics/native/*)
 FAULT_PROCESS_COUNT := $$(( ($$(nproc) + 4) / 6 ))
 CLUSTER_PROCESS_COUNT := $$(( (2 * $$(nproc) + 3) / 7 ))
 MAKE_CONCURRENTLY = $(MAKE) --no-print-directory --jobs=$$(( $$(nproc) / 12 + 1 ))
+# A run that ends would delete the temporary files of earlier runs, and load the disk of the remaining tests.
+CLUSTER_OPTIONS := -m cluster -o tmp_path_retention_count=9
 LOWEST_PYTEST := .venv/lowest/bin/python -m pytest --quiet --numprocesses $(CLUSTER_PROCESS_COUNT)
 # pip would use one core for this. Some packages have files for other versions of Python, which do not compile.
 COMPILE_BYTECODE := $(BIN)/python -W ignore -m compileall -qq -j 0 .venv/lib src || true
@@ -30,10 +32,10 @@ test-unit: .venv/.test-installed
 	$(BIN)/pytest -m "not cluster" --numprocesses auto --dist worksteal
 
 test-faults: .venv/.test-installed
-	$(BIN)/pytest -m cluster tests/faults --numprocesses $(FAULT_PROCESS_COUNT) --dist worksteal
+	$(BIN)/pytest $(CLUSTER_OPTIONS) tests/faults --numprocesses $(FAULT_PROCESS_COUNT) --dist worksteal
 
 test-cluster: .venv/.test-installed
-	$(BIN)/pytest -m cluster --ignore tests/faults --numprocesses $(CLUSTER_PROCESS_COUNT) --dist worksteal
+	$(BIN)/pytest $(CLUSTER_OPTIONS) --ignore tests/faults --numprocesses $(CLUSTER_PROCESS_COUNT) --dist worksteal
 
 # The tests that use each dependency, with the lowest versions that pyproject.toml allows.
 test-lowest: test-lowest-unit test-lowest-cluster
@@ -44,7 +46,7 @@ test-lowest-unit: .venv/lowest/.installed
 		$(addprefix tests/,protocol transport operations fixtures feed schema forecasting testbed replay)
 
 test-lowest-cluster: .venv/lowest/.installed
-	$(LOWEST_PYTEST) -m cluster --dist loadfile --maxprocesses 2 \
+	$(LOWEST_PYTEST) $(CLUSTER_OPTIONS) --dist loadfile --maxprocesses 2 \
 		$(addprefix tests/,operations/test_api.py provisioning/test_named_fleet.py)
 
 lint: .venv/.test-installed
