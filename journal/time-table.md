@@ -168,3 +168,9 @@ are within 2% of the previous section's. [The summary](measurements-summary.md#t
   all-reduce took 3 s of a step of 22.5 s. It was not traced, and the slowest of its 240 machines sets its pace.
 
 What stands in the way of twice the limit is now mostly the executor: it computes for 79% of 3.6 to 4.0 s, which alone is 1.9 to 2.1 times the limit.
+
+## The release
+
+Since those runs, copies choose their sources differently, executors lower their priority later, and a starved holder loses its shard. No run has dropped a link or measured a worker's memory
+with the final job, and `4c704af5` ran on other machines. One host cannot hold 240 full-size stages. The questions for 240 machines: does the release still keep up, how long do its migrations take,
+what does a link drop cost at that load, what does the forecast benchmark itself report, and how fast are `4c704af5` and PyTorch on the same machines?
