@@ -50,7 +50,15 @@ With `update_delay = 1`, two holders with both shards are now a candidate, and t
 | Only the ring | 2.31 s | 2.86 s | 3.00 s | 5.45 s | 13.3 s | 5.22 s | 3.75 s |
 | Also two holders | 2.31 s | 2.86 s | 3.00 s | 3.16 s | 3.16 s | 3.64 s | 3.43 s |
 
-At 7, both runs have one step of 19 s, whose cause is not known.
+**The smallest layout leaves out a slow holder, as equal shards do.** At 7, both runs above had one step of 19 s, about 75 s after the slowdown. I first suspected the ring's listed steps, but those come at once, and take 12 to 16 s.
+The holder had been avoided for 60 s after an overdue step. For the other two, `choose_layout` returned its default of two equal shards for four holders. When the avoidance ended, the slow holder filled a free slot of that layout, as a shard's only source.
+Without `update_delay`, three holders always have that default, so a slow one always set the period. A stage with fewer holders than the smallest layout now applies `find_slow_holders`.
+The other option, to choose the layout of two holders when only two are timely, was not run: it leaves jobs without the delay as they were.
+
+| Two stages of three holders, 4,096 tokens, one run each | Before | After |
+|---|---|---|
+| The delay, slowdowns of 7, 8 and 10: the longest step after the first three | 20.2, 19.8, 20.0 s | 3.5, 3.4, 3.4 s |
+| No delay, a slowdown of 3: the period | 5.0 s | 3.2 s |
 
 ## The targets, in the simulator
 

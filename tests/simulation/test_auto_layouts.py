@@ -11,6 +11,7 @@ from livestage.protocol.messages import Role
 from tests.simulation.executor import ModelShape
 from tests.simulation.layouts import record_listed_specs, vary_speeds
 from tests.simulation.mutation import Substitution, mutate
+from tests.simulation.reference_fleet import ReferenceFleet, create_reference_simulation
 from tests.simulation.scheduler import Violation
 from tests.simulation.settings import Settings
 from tests.simulation.simulation import Simulation, create_simulation
@@ -114,6 +115,21 @@ def test_ring_ends_while_its_third_holder_is_very_slow() -> None:
         assert get_head_sizes(simulation) == (12, 12)
         node.compute_slowdown = 1.0
         assert run_steps(simulation, 14) < 1.1 * ring_s
+
+
+@pytest.mark.parametrize(("update_delay", "slowdown", "step_count"), [(0, 3.0, 3), (1, 8.0, 26)])
+def test_slow_third_holder_has_no_leading_slot(update_delay: int, slowdown: float, step_count: int) -> None:
+    """With the delay, it misses a step, is avoided for 60 s, and then finds a layout for too few holders."""
+    fleet = ReferenceFleet(stage_count=2, holder_count=3, token_count=4096, microbatch_count=16)
+    changes = {"data_parallel_size": "auto", "update_delay": update_delay}
+    with create_reference_simulation(1, fleet, **changes) as simulation:
+        simulation.start()
+        run_steps(simulation, 4)
+        simulation.cluster.get_holders(0)[2].compute_slowdown = slowdown
+        run_steps(simulation, 8)
+        simulation.service_times_s.clear()
+        run_steps(simulation, step_count)
+        assert max(simulation.service_times_s) < 3.6  # Two holders alone need 3.0 to 3.2 s.
 
 
 def test_update_switches_between_an_integer_and_auto() -> None:

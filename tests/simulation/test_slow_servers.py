@@ -235,7 +235,7 @@ MUTATIONS: dict[str, tuple[Substitution, Callable[[], None], type[BaseException]
         AssertionError,
     ),
     "second_shard_on_a_fast_holder": (
-        Substitution(Assignments._choose_slots, "if not slow or", "if True or"),
+        Substitution(Assignments._find_slow_holders, "return slow if", "return [] if"),
         lambda: check_slow_holder_loses_its_shard("cpu", 4),
         AssertionError,
     ),

@@ -274,10 +274,9 @@ class Assignments:
         departed = frozenset(name for name in candidates.departing if self._last_steps.get(name, 0) < step)
         if (key := (shard_count, holder_count, step % 2, departed)) not in candidates.assignments:
             if job.has_auto_layout:
-                slots, slow = self._group_slots(candidates, holder_count, departed)
+                slots, slow = self._group_slots(index, holder_count, departed)
             else:
-                holders = self._fleet.stages[index].holders
-                slots, slow = self._choose_slots(candidates.indexes, shard_count, holders, candidates.hosts)
+                slots, slow = self._choose_slots(index, shard_count)
             trailing, computation_count = candidates.trailing + slow, job.computations_per_shard
             candidates.assignments[key] = shard_layout.create_assignment(
                 slots, trailing, shard_count, computation_count, step, candidates.hosts
@@ -285,33 +284,41 @@ class Assignments:
         return candidates.assignments[key]
 
     def _group_slots(
-        self, candidates: _Candidates, holder_count: int, departed: Collection[str]
+        self, index: int, holder_count: int, departed: Collection[str]
     ) -> tuple[list[str], list[str]]:
         """Like `_choose_slots`, but holders of similar speeds share a shard, whose size is for that speed."""
-        group_size = self._context.job.computations_per_shard
+        candidates, group_size = self._candidates[index], self._context.job.computations_per_shard
         names = candidates.list_leading_order(holder_count, departed)[:holder_count]
         if len(names) < holder_count > group_size * MIN_AUTO_SHARD_COUNT:
             # The layout preceded the departure, and later ones are smaller.
             names = candidates.list_leading_order(holder_count, departed=())[:holder_count]
+        elif len(names) < holder_count:
+            # `choose_layout` returns the smallest layout for too few holders, whatever their speeds.
+            slow = self._find_slow_holders(index, names, holder_count)
+            names = [name for name in names if name not in slow]
         replicas = zip(*list_groups(holder_count, group_size), strict=True)
-        slots = [names[index] for replica in replicas for index in replica if index < len(names)]
+        slots = [names[rank] for replica in replicas for rank in replica if rank < len(names)]
         others = [name for name in candidates.ranking if name not in {*names, *candidates.departing}]
         return list(dict.fromkeys(slots)) if len(names) < holder_count else slots, others
 
-    def _choose_slots(
-        self, indexes: dict[str, int], shard_count: int, holders: list[WorkerState], hosts: Hosts
-    ) -> tuple[list[str], list[str]]:
-        """Return the holders of `indexes` in slot order, and those that are too slow for any slot."""
+    def _choose_slots(self, index: int, shard_count: int) -> tuple[list[str], list[str]]:
+        """Return the timely holders of stage `index` in slot order, and those too slow for any slot."""
         leading_count = self._context.job.computations_per_shard * shard_count
-        estimate_times_s = functools.cache(functools.partial(self.speeds.estimate_step_times, holders))
-        slots = shard_layout.fill_slots(indexes, leading_count, shard_count)
-        slots = rank_slots(slots, estimate_times_s(1), (leading_count, shard_count))
-        slow = find_slow_holders(slots[:leading_count], leading_count, estimate_times_s)
-        fast = [name for name in slots[:leading_count] if name not in slow]
-        if not slow or len(get_servers(fast, hosts)) < QUORUM_SIZE:
+        times_s = self.speeds.estimate_step_times(self._fleet.stages[index].holders)
+        slots = shard_layout.fill_slots(self._candidates[index].indexes, leading_count, shard_count)
+        slots = rank_slots(slots, times_s, (leading_count, shard_count))
+        if not (slow := self._find_slow_holders(index, slots[:leading_count], leading_count)):
             return slots, []
-        fast_indexes = {name: index for index, name in enumerate(slots) if name in fast}
+        fast_indexes = {name: slot for slot, name in enumerate(slots[:leading_count]) if name not in slow}
         return shard_layout.fill_slots(fast_indexes, leading_count, shard_count), slow + slots[leading_count:]
+
+    def _find_slow_holders(self, index: int, names: list[str], leading_count: int) -> list[str]:
+        """Return those of `names` without which a step ends earlier, if the others can commit it."""
+        holders = self._fleet.stages[index].holders
+        estimate_times_s = functools.cache(functools.partial(self.speeds.estimate_step_times, holders))
+        slow = find_slow_holders(names, leading_count, estimate_times_s)
+        fast = [name for name in names if name not in slow]
+        return slow if len(get_servers(fast, self._candidates[index].hosts)) >= QUORUM_SIZE else []
 
     def _repair_work(
         self, work: _StageWork, index: int, holders: list[WorkerState], is_next_step: bool
