@@ -16,6 +16,10 @@ The first was the wrong guess: a rule for replacing a server needs stronger evid
 A slow holder also delays its replica in the other stages, whose vote can be later than its own. So the candidates are ranked by their wait plus
 their own lost time: their busy time beyond the stage's fastest, and the gaps in their heartbeats. Only one is named.
 
+**With several shards on a holder,** no wait counted at first, since commits always wait for the holder with the most shards. Counting all waits would still have missed a holder that was 25 times slower: the other voter needs its pieces,
+so the wait was 0.70 s of a 1.22 s step, under the limit of two thirds. A wait of a third of a step now counts if the voter's time for equal work is twice that of its stage's fastest holder.
+Without that comparison, one of three equal holders was named. With any wait over 0.1 s, a holder was named for 0.13 s of a 2.4 s step on real processes.
+
 It is a notice, since an uneven fleet without spares can have such a holder for good, and `status --check` should then pass.
 
 **A step's own time** is not in the commit record, and adding it would change the log's format. Each coordinator already measures it for the stall

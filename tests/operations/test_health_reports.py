@@ -14,12 +14,14 @@ from livestage.protocol.coordinator_set import CoordinatorChangeRequest
 from livestage.protocol.executors import ExecutorExitError
 from livestage.protocol.health import ConditionKind
 from livestage.protocol.messages import Role, WorkerCounters
+from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR
 from tests.coordinator.calls import call_method, get_followers
 from tests.known_bugs.stalls import measure_normal_step
 from tests.operations.facts import create_facts
 from tests.simulation.disk import VirtualDisk
 from tests.simulation.executor import ModelShape
 from tests.simulation.network import LinkFault
+from tests.simulation.reference_fleet import ReferenceFleet, create_reference_simulation
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.settings import SLOW_COPIES, Settings
 from tests.simulation.simulation import STALL_LIMIT_S, create_simulation
@@ -380,8 +382,19 @@ def test_idle_time_is_independent_of_a_step_of_the_leaders_clock(offset_s):
         assert ConditionKind.FEED_IDLE in list_condition_kinds(simulation)
 
 
-def test_slow_holder_is_named_while_it_delays_the_commits():
-    with create_simulation(settings=Settings(server_count=4, holders_per_stage=2)) as simulation:
+def test_holder_is_not_named_for_computing_a_further_shard():
+    fleet = ReferenceFleet(stage_count=2, holder_count=3, token_count=1280, microbatch_count=4)
+    with create_reference_simulation(0, fleet, data_parallel_size=2) as simulation:
+        simulation.warm_up()
+        simulation.scheduler.run_for(25)
+        leader = simulation.cluster.get_leader().process.machine.node.leader
+        assert min(leader.committer.quorum_waits_s.values()) > leader.clock.step_time_s / OVERDUE_STEP_FACTOR
+        assert simulation.cluster.get_status().slow_holder is None
+
+
+@pytest.mark.parametrize("changes", [{}, {"data_parallel_size": 2, "row_counts": (8,)}], ids=["one", "two"])
+def test_slow_holder_is_named_while_it_delays_the_commits(changes):
+    with create_simulation(settings=Settings(server_count=4, holders_per_stage=2, **changes)) as simulation:
         simulation.warm_up()
         node = simulation.cluster.get_holders(1)[1]
         node.compute_slowdown = 25

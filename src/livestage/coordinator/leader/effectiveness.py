@@ -84,10 +84,11 @@ class Effectiveness:
 
     def handle_commit(self) -> None:
         now, waits_s = self._context.get_time(), self._committer.quorum_waits_s
-        if any(map(self._has_serial_shards, range(len(self._fleet.stages)))):
-            waits_s = {}  # Commits wait for holders with several shards, which are not slow.
-        self._late_holders.handle_commit(self._state.head, waits_s, self._clock.step_time_s or 0.0, now)
-        self.commit_delays.handle_commit(self._late_holders.list_delays(self._state.head, waits_s), now)
+        # Commits wait for holders with several shards, which is no evidence against them.
+        evidence_s = {} if any(map(self._has_serial_shards, range(len(self._fleet.stages)))) else waits_s
+        head, step_time_s = self._state.head, self._clock.step_time_s or 0.0
+        self._late_holders.handle_commit(head, evidence_s, step_time_s, now)
+        self.commit_delays.handle_commit(self._late_holders.list_delays(head, waits_s, step_time_s), now)
         self._no_copy_time, self.tied_holders, self._is_tie_lasting = now, {}, False
 
     def handle_tick(self, halt: Halt | None, elapsed_s: float) -> None:

@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Mapping
 
 from livestage.coordinator.leader.fleet import Fleet
+from livestage.coordinator.leader.speeds import get_speed
+from livestage.coordinator.placement.roster import MAX_FAST_SLOWDOWN
 from livestage.protocol.messages import Role
 from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS, compute_backoff
 
@@ -31,9 +33,24 @@ class LateHolders:
             if now - time < TIMEOUTS.restart_s
         }
 
-    def list_delays(self, step: int, waits_s: Mapping[int, float]) -> dict[str, float]:
-        """Return the late voters of the last commit, each with the wait of its stage."""
-        return {next(reversed(self._vote_times[step, stage])): waits_s[stage] for stage in self._wait_times}
+    def list_delays(self, step: int, waits_s: Mapping[int, float], step_time_s: float) -> dict[str, float]:
+        """Return the last commit's late voters, each with the wait of its stage.
+
+        With shards, the other voters wait for a slow holder's pieces too, so a shorter wait for it counts.
+        """
+        delays_s = {}
+        for stage, wait_s in waits_s.items():
+            if wait_s > max(TIMEOUTS.tick_s, step_time_s / OVERDUE_STEP_FACTOR):
+                name = next(reversed(self._vote_times[step, stage]))
+                if stage in self._wait_times or self._is_slow(name, stage):
+                    delays_s[name] = wait_s
+        return delays_s
+
+    def _is_slow(self, name: str, stage: int) -> bool:
+        """Compare the times for equal work, since holders can have different numbers of shards."""
+        holders = self._fleet.stages[stage].holders
+        times_s = {w.member.name: speed.estimate_step_s(1) for w in holders if (speed := get_speed(w))}
+        return name in times_s and times_s[name] > MAX_FAST_SLOWDOWN * min(times_s.values())
 
     def handle_vote(self, name: str, stage: int, step: int, now: float) -> None:
         times = self._vote_times.setdefault((step, stage), {})
