@@ -73,6 +73,23 @@ The other option, to choose the layout of two holders when only two are timely, 
 | The stall of a freeze with four shards on ten holders, which may not have hit a leading one | None | 0.5 s |
 | Half of the servers, in two stages, as a share of the proportional rate; after their return | 1.09; 1.00 | 0.9 |
 
+## A distant zone
+
+One zone of five gets round trips of 100 ms, with `"auto"`, the delay, 8,192 tokens in 40 microbatches and ten equal holders a stage. Each figure is one run in the simulator.
+
+| Case | Distant | Switched off | The distant holders then |
+|---|---|---|---|
+| Period with a backlog, 3 stages | 1.52 s | 1.65 s | |
+| 6 stages | 1.52 s | 1.64 s | Share a fifth shard of 4 microbatches |
+| 12 stages | 1.74 s | 1.72 s | |
+| 24 stages | 2.35 s | Not run; 2.2 s before the fault | Only check |
+| Latency with a batch every 4 s, 6 stages | 2.96 s | 2.27 s | Share that fifth shard |
+| The same, if `_Cost.step_count` is 1 | 2.30 s | | Only check |
+
+A ratio of 1.32 had been reported for the period, without its command. No run with a backlog shows it, but the latency's ratio is 1.30. With the delay, the layout minimizes the period, which only needs half of a shard's
+way through the pipeline to fit. The distant pair's shard crosses a link of 190 ms round trip at each boundary, and the commit waits for it. So it gains 7% of the period for 30% of the latency, also when no step overlaps another.
+The last row shows that choosing for the latency removes the miss. Doing so only while the job is idle is not built: each burst would start with three steps of the slower layout, and that cost is not measured.
+
 ## What stands in the way
 
 - A layout is chosen three steps ahead, and in those recordings a server's speed changes by more than any rule above gains. Absorbing that needs a second uncommitted step.
