@@ -157,6 +157,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 
 - [Deterministic simulation](simulation.md)
 - [A 1,000-server testbed on one host](testbed.md)
+- [The time of `make test`](test-time.md)
 - [A false P1 violation at the end of a run](final-disks.md)
 - [Fault tests on real processes](faults.md)
 - [The fault matrix with shards](sharded-fault-matrix.md)

@@ -9,6 +9,8 @@ import pytest
 
 import livestage
 
+LONG_TEST_PATH = Path(__file__).parent / "simulation" / "test_seeds.py"
+
 pytest.register_assert_rewrite("tests.support")
 
 # Importing the package would import PyTorch, which most tests do not need.
@@ -41,6 +43,21 @@ def pytest_collection():
         gc.collect()
         gc.freeze()
         gc.enable()
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Start each process with its share of the long simulations, so that short tests remain at the end.
+
+    `--dist worksteal` gives each process one contiguous range of `items`.
+    """
+    process_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    long_items = [item for item in items if item.path == LONG_TEST_PATH]
+    items[:] = [item for item in items if item.path != LONG_TEST_PATH]
+    total_count, start = len(items) + len(long_items), 0
+    for index in range(process_count):
+        items[start:start] = long_items[index::process_count]
+        start += (total_count - start) // (process_count - index)
 
 
 def fail_skip_in_ci(report):
