@@ -118,8 +118,8 @@ One repeat remained. After a lost state file, other files changed an inferred ro
 | Option | Result |
 |---|---|
 | A digest of the lines that ignores digits and titles | Not built. Each further notation needs another rule, and distinct files would collide |
-| Restoring the cursor's schema as the stored one | Not built. A feed that the user has repaired by deleting its state file would stop at the same cell again |
-| The compressed schemas in the cursor, used only to recognize fed files | Chosen |
+| Restoring the cursor's schema as the stored one | Rejected at first, since a feed that the user has repaired by deleting its state file stops at the same cell again. Then [built](bugs/lost-state-file-changes-columns.md), since inferring again gave the model other types |
+| The compressed schemas in the cursor, used only to recognize fed files | Chosen at first, and kept for the earlier schemas |
 
 The guess that 4 KiB cannot hold a schema was wrong for most tables. With names of three words, 3, 20, 100 and 150 columns take 138, 379, 1,173 and 1,665 bytes. Above 1,536
 the cursor has only a digest. A feed without its state then continues if it infers the same schema or recognizes every fed file, and otherwise stops.
