@@ -56,3 +56,8 @@ continues from an earlier replay's full state, and replays only the last step fr
 A 2-minute run reported growing disks, from 4 to 9 MB per holder. That is the 8 MB budget of step records, which
 fills in about 70 s, so the early window of a full run starts at 9 minutes. etcd keeps 100,000 Raft entries in
 memory by default, which an hour does not reach, so `livestage init` sets 5,000.
+
+With "auto" shards, 12 holders and 8 microbatches, a step took 0.6 s of CPU, so a period of 0.15 s fell behind on 4 cores.
+The soak has 4 microbatches and 0.2 s. With retention, the log grows until step 3,000, so the windows now start there.
+The checker needs every step, and reads them from the last backup. A first count of returns missed a reclaimed server
+that another event had killed and started.
