@@ -48,7 +48,7 @@ No fault test showed it, since none ran the default. Without privileges a nicene
 | For each call, through its autogroup, which can be raised again | A host allows ten such writes a second, and a cgroup has no autogroups |
 | Once its worker is a holder | A learner with half a core may never reach the head, and would take that half forever |
 | After a fixed CPU time | No value fits both a small stage and a replay of 14 s |
-| **After the steps that were committed at its first step, and two more** | Chosen. The limit follows the head while commits or a drain's deadline wait for the learner |
+| **After the steps that were committed at its first step, and two more** | Chosen. The limit follows the head while commits or a drain wait for the worker, which a drain does until after the promotion |
 
 The first three were not built. A new revision's executor starts again at normal priority. One that replaces a hung or crashed executor does not, since the watchdog restarts a starved call repeatedly.
 Inference is idle from its start. The slice and a small CPU request lower the whole worker, so there the rule changes nothing against other workloads.

@@ -10,6 +10,7 @@ from livestage.executor.starvation import StarvationMeter
 from tests.executor.processes import get_state, wait_until
 
 FIRST_HEAD, LAST_HEAD = 10, 20
+STAYER, LEAVER = (Mock(is_holder=True, is_draining=value) for value in (False, True))
 
 
 def find_first_idle_step(**fields):
@@ -17,7 +18,12 @@ def find_first_idle_step(**fields):
     priority = StepPriority()
     for step in range(5, 2 * LAST_HEAD):
         head = max(step - 1, min(LAST_HEAD, FIRST_HEAD + step - 5))
-        defaults = {"is_holder": step > LAST_HEAD, "is_urgent": False, "drain_time_left_s": None}
+        defaults = {
+            "is_holder": step > LAST_HEAD,
+            "is_urgent": False,
+            "drain_time_left_s": None,
+            "members": [],
+        }
         priority.record_step(step, Mock(head=head, **(defaults | fields)))
         if priority.is_idle:
             return step
@@ -31,10 +37,13 @@ def find_first_idle_step(**fields):
         ({"is_holder": True, "drain_time_left_s": 60.0}, FIRST_HEAD + 3),
         ({"drain_time_left_s": 60.0}, LAST_HEAD + 3),
         ({"is_urgent": True}, LAST_HEAD + 3),
+        ({"is_holder": True, "members": [STAYER, STAYER, LEAVER]}, None),
+        ({"is_holder": True, "members": [STAYER, LEAVER]}, FIRST_HEAD + 3),
+        ({"is_holder": True, "members": [STAYER, STAYER, STAYER, LEAVER]}, FIRST_HEAD + 3),
     ],
-    ids=["learner", "holder", "successor", "urgent_learner"],
+    ids=["learner", "holder", "successor", "urgent_learner", "promoted_successor", "no_successor", "surplus"],
 )
-def test_only_an_awaited_learner_follows_the_head_with_normal_priority(fields, expected_step):
+def test_only_an_awaited_worker_follows_the_head_with_normal_priority(fields, expected_step):
     assert find_first_idle_step(**fields) == expected_step
 
 

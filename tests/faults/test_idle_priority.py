@@ -62,5 +62,10 @@ def test_busy_server_takes_over_a_drained_stage_and_returns_after_a_crash(tmp_pa
             start_on_core(run, name, core)
             run.wait_for_commits(crash_s)
             wait_for_idle_executor(run, name)
+            # Other tests compete too, and would keep an idle executor from the backlog.
+            run.cluster.configure_worker(name, priority="normal")
+            run.kill_nodes([name])
+            run.start_nodes([name])
+            run.wait_for_commits()
 
     run_fault_test(tmp_path, run_body, stage_count=1, has_exact_holders=True, stopped_count=1)

@@ -15,6 +15,7 @@ import time
 from pathlib import Path
 
 from livestage.protocol.messages import View
+from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.storage.io_priority import IDLE_IO_PRIORITY, set_io_priority
 
 MAX_NICENESS = 19
@@ -24,11 +25,19 @@ _AUTOGROUP_RETRY_INTERVAL_S = 0.02
 _AUTOGROUP_ATTEMPT_COUNT = 100
 
 
+def _is_awaited(view: View) -> bool:
+    """A leaver is released only after its successor, already a holder, has voted at the head."""
+    if not view.is_holder:
+        return view.is_urgent or view.drain_time_left_s is not None
+    holders = [peer for peer in view.members if peer.is_holder]
+    return len(holders) > sum(not peer.is_draining for peer in holders) == QUORUM_SIZE
+
+
 class StepPriority:
     """Ends the normal priority after the steps that were committed at the first step, and two new ones.
 
     The first has the lazy imports and the audits, and the second can overlap it. The limit follows the head
-    only while commits or a drain's deadline wait for the learner, since another catch-up can last forever.
+    only while commits or a drain wait for the worker, since another catch-up can last forever.
     """
 
     def __init__(self) -> None:
@@ -36,8 +45,7 @@ class StepPriority:
         self._last_normal_step = math.inf
 
     def record_step(self, step: int, view: View) -> None:
-        is_awaited = not view.is_holder and (view.is_urgent or view.drain_time_left_s is not None)
-        if is_awaited or self._last_normal_step == math.inf:
+        if _is_awaited(view) or self._last_normal_step == math.inf:
             self._last_normal_step = max(step, view.head + 1) + 1
         self.is_idle |= step > self._last_normal_step
 
