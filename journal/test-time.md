@@ -5,7 +5,7 @@ In a fresh clone on 32 idle cores, `make test` took 34 minutes. The target was 1
 | Phase | Before | Cause |
 |---|---|---|
 | Installation | About 3 min | The 35 native sources and the packages' bytecode were compiled on one core |
-| Lint and lowest versions | 3.5 min and more | Most cores were idle |
+| Lint and lowest versions | 3.5 min | Most cores were idle |
 | Unit tests | 6.7 min | CPU time, and a tail of long simulations |
 | Cluster tests, 7 processes | 15.8 min | A test uses 1.1 cores on average |
 | Sharded crash phases, 3 processes | 3.6 min | Seven tests had a phase of their own |
@@ -30,7 +30,8 @@ through xdist's scheduling rule.
 
 A fault test feeds a step every 0.2 s, which takes about two cores: three coordinators, three etcd members, the workers and the recorder.
 With less, its backlog grows, and the wait for the steady state times out. Seven processes on 8 saturated cores failed eight fault tests, seven of them
-in that way. No test outside `tests/faults` failed, even at a load average above 100.
+in that way. Two processes on 8 cores that several other fleets also used failed 6 of 25. Before those runs were pinned, 29 of 29 fault tests
+passed on 32 saturated cores, at load averages of up to 140. No test outside `tests/faults` failed in any of these runs.
 
 One pool of 14 runs only fault tests at its end, since the other processes steal them last. That needs 28 of 32 cores.
 Separate pools run at most six at once, which is fewer than before. Below 12 cores, the pools run one after the other.
