@@ -830,3 +830,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [No option feeds an ambiguous label in a column without a name](bugs/feed-ambiguous-label-in-unnamed-column.md)
 - [The forecaster used a total that had a number in `--time-column`](bugs/forecaster-uses-total-with-stated-time.md)
 - [No copy started until a lagging survivor had reached the head](bugs/copy-waits-for-lagging-survivor.md)
+- [Backups, splits and rollbacks together](bugs/backups-splits-and-rollbacks-together.md)
+- [Predictions, validations and exports beside other features](bugs/predictions-beside-other-features.md)
+- [A lost state file changes the model's columns](bugs/lost-state-file-changes-columns.md)

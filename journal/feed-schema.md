@@ -96,71 +96,7 @@ A source that fits into the sample is parsed twice. Small files and wide tables 
 
 ## The rules of inference
 
-Before a file's rows are read, its first 32 MiB are compared with its layout. If they show another decimal mark or order of day and month, the command stops
-and prints the key for that file. It also asks about a file whose dates would be one day in each month, or which would have thousands separators
-but shows no mark. With `--follow`, such a file waits for rows that decide, and a growing file is compared before each read until its rows exclude another notation.
-
-### Lines
-
-| Line | Reading |
-|---|---|
-| Titles and parameters | Up to 100 lines above the header are skipped. If one can be a row, or two lines can be the header, the command asks for `header_line` |
-| Units or types below the header | Skipped, if they are in brackets, repeat, leave columns empty, or are known ones such as `UTC,ms`. So is a rule of dashes. Other words there can be the header. If a line with brackets has no unit above a number or a date, as `[deleted],NA`, the command asks for `skip_lines` or `header_line` |
-| Empty, `# comment`, a repeated header, a row count such as `(96 rows)` | Skipped. A file without another header may have it in a comment |
-| A file that starts with a row, as after `copytruncate` | It has the header of its earlier part. Otherwise it is refused beside a file with a header, or has the only layout that fits |
-| Another layout's header | Starts a table with that layout, as the blocks of an InfluxDB export do. A tag or a Prometheus label that is named like one of the export's own columns gets the suffix `_2` |
-
-Cells are trimmed. A tab-separated line that is no valid quoting keeps its quotes. Any line terminator works. A line has at most 1,048,576 characters.
-
-### Summaries
-
-A label such as `Total`, `Average` or `LEEDS Total` may mark a summary, or be an id or a category.
-
-| A row with such a label | Reading |
-|---|---|
-| In place of a time, where `Max` or `95th` count too, or of a first number | Skipped |
-| With its `required_column` filled. That is the time, or else a column of dates or text that only such rows leave empty, and that no other `Total` fills | A row |
-| Without it, and the label is `Total` | Skipped |
-| Any other | By `summary_rows`, `"skip"` or `"keep"`. Unset, the row is refused |
-
-The forecaster skips them, since it cannot use a row without a time. For other models, `"skip"` is proposed if the required column is named like `time`
-or `date`, and no label occurs both with and without it. `"keep"` is proposed if a label recurs with too few rows in between for a summary, if
-no label such as `Bytes total` names another row or is only in the last one, or if the first column is stated as text.
-
-### Numbers
-
-| | |
-|---|---|
-| Notations | `1234.5`, `1,234.5`, `1.234,5`, `1 234,5`, `12,34,567`, `1.2E+3`. A column of cells that may all be lists, such as `22,80,443`, is text |
-| Missing values | Empty, `-`, `?`, `NA`, `N/A`, `NaN`, `NIL`, `null`, `None`, `\N`, `missing`, `no data`, `/0`, spreadsheet errors |
-| Units, for the forecaster | `45%`, `-97 dBm`, `17 users`. Prefixes are applied, so `950 kb/s` and `1.2 Mb/s` become bits per second. `2G` to `6G` are radio generations, unless the column has other quantities. Any other model receives such cells as text |
-
-### Times
-
-| Format | Cells |
-|---|---|
-| `date` | `2024-01-31`, `2024/1/31`, `2024. 01. 31.`, `2024_01_31`, `2024-Jan-31`, `2024年1月31日`, `20240131`, `202401311805`, `31 Jan 2024`, `Jan 31, 2024`, `31. Mai 2024` in six further Western European languages, the months `2024-01`, `01/2024` and `Jan 2024`, and `31.01.2024` if it has one reading. `14-Jun-24` starts with its day |
-| `dmy`, `mdy`, `ymd` | The same, and `01/02/24` in that order |
-| `unix` | Seconds, milliseconds, microseconds or nanoseconds, from 1973 to 2098 |
-| `spreadsheet` | Days since 1899-12-30, between 20,000 and 80,000 |
-| `week` | `202413`, the Monday of an ISO 8601 week |
-| `index` | Any number, without dates |
-| A pattern of Python's `strptime` | Such as `%y%m%d` or `%Y%m`. A number may have lost its leading zero |
-
-A date may have a clock time: `18:05`, `18:05:30.25`, `6:05 PM`, `18-05-30`, `18.05.30`, `180530`, or the start of `18:05 - 18:10`. A zone may follow: `Z`,
-`+02:00`, `UTC+02:00`, `GMT+2`, `+0200 CEST`, `CEST`, `Europe/Paris`. A local time that a clock change repeats or skips is invalid.
-
-### The forecaster's time
-
-| Part | Proposed |
-|---|---|
-| `time_column` | The column of dates, or among several the one named `timestamp`, `datetime`, `time`, `date` or `start_time`. Otherwise numbers named like `time`, `clock` or `id_time`, months (`01/2024` and `Jan 2024` are text in any other column), or `year` with `month` and `day`. `Jan-20` is a month only if the rows then advance by months. Unix times named like `timestamp` precede coarser dates of another name, such as `install_date`. The command asks if those are many, and span a longer period. Beside the time, cells such as `1/1/10` are text, unless they are the rows' days |
-| `clock_columns` | For a date without a clock time: a column of clock times, unless it is named like a duration or `busy_hour`, or columns named like `hour` and `minute`. Among several, the one that restarts with the date. For dates with `00:00:00`: only if each series' clock advances within a date |
-| `zone_column` | Zones in a column named like `tz`, `zone` or `utc_offset`, unless the time's title names UTC or GMT. `PT` or `ET` in `zone` is a region beside a code such as `ES`, and otherwise the command asks |
-| The format of long numbers | `unix` if 90% are from 1990 on. One such as `2401311805` may also be a date, and the command asks |
-| The format of short numbers | `%Y%m`, `week`, or a day such as `240131` or `310124`: the one in which the rows are in order and evenly spaced. `spreadsheet` in a column named like `date`, or for fractions, unless the name has a unit as in `time_s`. `index` if that is spaced more evenly, or as evenly in a column named like `step` |
-
-A row with a placeholder time, such as 0 or `9999-12-31` among recent dates, is reported and not used.
+[The manual](../docs/notations.md) lists them.
 
 ## A first row that looks like units
 

@@ -124,7 +124,7 @@ full-state export. Until its first update, an upgraded job validates one microba
 | Set the thread count, oneDNN, NNPACK or denormal flushing in model code | The call is ignored |
 | Read a clock or the process id while the model is imported or built | You get a fixed value |
 | Run a successor that 0.1 started | It keeps its predecessor's hyperparameters until an update |
-| Start a job whose last stage returns no rows, or hides a loss from its output | It gets one microbatch, [unless you change the model](../docs/models.md#models-that-need-the-whole-batch) |
+| Start a job whose last stage returns no rows, or hides a loss from its output | It gets one microbatch, [unless you change the model](../docs/models.md#rule-6-rows) |
 | Have files like `a.csv.gz` or `a.csv.1` in a fed directory | They are now fed. Move out those that should not be |
 | Feed the forecaster a column that may be an id, or a rising series without a counter's name | Pass the `--id-column` or `--counter-column` options that the refusal prints |
 | Feed a file whose dotted dates have two readings, such as `01.02.2024` or `31.01.24` | Pass `--date-order dmy`, and the feed continues |
