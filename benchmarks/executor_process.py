@@ -26,7 +26,7 @@ from livestage.compute.manifest import build_manifest
 from livestage.executor.handle import ExecutorProcess, ProcessExecutor
 from livestage.executor.template import ExecutorTemplate
 from livestage.forecasting.jobs import create_sized_job
-from livestage.forecasting.planning_options import load_forecaster_options
+from livestage.forecasting.options import get_forecaster_options
 from livestage.protocol.records import LossMode, StepPlan, StepSpec
 from livestage.storage.memory import retain_freed_memory
 from livestage.transport.environment import run_event_loop
@@ -62,7 +62,7 @@ async def run_step(executor, lane, spec, payloads):
 
 
 async def measure_forms(job, template, step_count):
-    options, lane = load_forecaster_options(job), ThreadPoolExecutor(1)
+    options, lane = get_forecaster_options(job), ThreadPoolExecutor(1)
     plan = StepPlan(min(job.microbatch_count, options.batch_rows), LossMode.WHOLE_BATCH)
     payloads = create_payloads(options, plan.microbatch_count)
     forms = {

@@ -18,7 +18,7 @@ from livestage.compute.numerics import activate_profile
 from livestage.compute.tensors import encode_payload
 from livestage.forecasting import sizing
 from livestage.forecasting.jobs import create_sized_job
-from livestage.forecasting.planning_options import load_forecaster_options
+from livestage.forecasting.options import get_forecaster_options
 from livestage.protocol.records import LossMode, StepPlan, StepSpec
 
 WARM_UP_STEPS = 2
@@ -36,7 +36,7 @@ def create_payloads(options, microbatch_count):
 
 
 def measure_steps(job, step_count):
-    options = load_forecaster_options(job)
+    options = get_forecaster_options(job)
     stage = TorchStageExecutor(job, 1)
     stage.prepare()
     stage.initialize()

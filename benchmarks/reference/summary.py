@@ -10,7 +10,7 @@ from typing import Any
 from benchmarks.machines.observation import MAX_HEARTBEAT_GAP_S
 from benchmarks.machines.recorded_run import check_run, load_run
 from benchmarks.reference.plan import UNSCALED_LINK_MBPS, Outage
-from livestage.forecasting.planning_options import load_forecaster_options
+from livestage.forecasting.options import get_forecaster_options
 from livestage.protocol.job import JobManifest
 from livestage.testbed.checking.history import Fault
 from livestage.testbed.checking.timeline import Timeline
@@ -48,7 +48,7 @@ def compute_summary(
     workers = [usage for usage in usages if usage["node"] not in history.coordinators]
     completed = [migration for migration in migrations if migration["completed"]]
     last_due_s = history.submissions[-1].due_s
-    model_options = load_forecaster_options(manifest.config)
+    model_options = get_forecaster_options(manifest.config)
     token_count = model_options.batch_rows * model_options.patch_count
     return {
         "workers": options.workers,

@@ -21,8 +21,7 @@ from livestage.forecasting.jobs import (
     iterate_batches,
     iterate_series_batches,
 )
-from livestage.forecasting.options import ForecasterOptions
-from livestage.forecasting.planning_options import load_forecaster_options
+from livestage.forecasting.options import ForecasterOptions, get_forecaster_options
 from livestage.forecasting.scoring import evaluate_forecaster
 from livestage.forecasting.series import Series
 from livestage.forecasting.synthetic import generate_traffic
@@ -200,7 +199,7 @@ def test_sized_job_has_the_requested_sizes(
     assert load_config(tmp_path / "job.toml", JobConfig) == create_sized_job(
         *sizes, is_mostly_frozen=is_mostly_frozen
     )
-    model, options = load_model(job), load_forecaster_options(job)
+    model, options = load_model(job), get_forecaster_options(job)
     for stage in {0, stage_count // 2, stage_count - 1}:
         with torch.device("meta"):
             parameters = list(model.build_stage(stage, stage_count).parameters())
@@ -220,7 +219,7 @@ def test_sized_job_has_the_requested_sizes(
 @pytest.mark.parametrize(("step_period_s", "has_experts"), [(1.0, False), (0.002, True)])
 def test_every_weight_of_a_sized_job_gets_a_gradient_in_every_step(step_period_s, has_experts):
     job = create_sized_job(3, 1_500_000, 160_000, step_period_s)
-    assert (load_forecaster_options(job).expert_count > 1) == has_experts
+    assert (get_forecaster_options(job).expert_count > 1) == has_experts
     torch.manual_seed(0)
     model = load_model(job)
     module = model.build_stage(0, 1)

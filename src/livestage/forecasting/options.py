@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import JobConfig
 
 FORECASTER_MODEL = "livestage.forecasting.model:TrafficForecaster"
 
@@ -69,3 +70,9 @@ def parse_options(options: Mapping[str, Any]) -> ForecasterOptions:
         return msgspec.convert(options, ForecasterOptions)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"options is {dict(options)!r}: {error}") from error
+
+
+def get_forecaster_options(job: JobConfig) -> ForecasterOptions:
+    if job.model != FORECASTER_MODEL:
+        raise InvalidInputError(f"model is {job.model!r}, expected the built-in {FORECASTER_MODEL!r}")
+    return parse_options(job.options)
