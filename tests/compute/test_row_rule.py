@@ -440,6 +440,20 @@ def test_audit_of_a_new_shape_changes_no_bit():
     assert [len(audit.audited_shapes) for audit in audits] == [2, 0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="holders do not share their audited shapes")
+def test_new_holder_does_not_audit_the_shape_of_a_committed_step():
+    job = create_job(FunctionModel, name="heads")
+    old, new = start_pipeline(job), start_pipeline(job)
+    old.run_step(create_batch(5))
+    for source, target in zip(old.executors, new.executors, strict=True):
+        target.load(source.capture())
+    new.step = old.step
+    audit, are_new = new.executors[0].check_rows, []
+    new.executors[0].check_rows = lambda rows: are_new.append(audit(rows)) or are_new[-1]
+    new.run_step(create_batch(5))
+    assert not any(are_new)
+
+
 class WeightedModel(FunctionModel):
     def __init__(self, counts_rows, edits_batch):
         super().__init__()
