@@ -52,7 +52,7 @@ The guess was that such fast growth had left thousands of dead or repeated lines
 ## What was deleted or merged
 
 - The fields `Committer.incomplete_stages`, `UnsplitModel.generator_states` and `BufferNode.module`, which were set and never read, and the 4 parameters.
-- `get_forecaster_options`, a second form of `load_forecaster_options`.
+- `get_forecaster_options`, a second form of `load_forecaster_options`. It was restored: its module is part of the forecaster's `model_code`, so workers refused the jobs of all four releases.
 - `legacy`'s copies of the graph of global variables and of two helpers of the forward run. The contract had not changed them.
 - Two of three copies of the code that overrides an ATen kernel, and one of two that redact S3 credentials.
 - Three version branches of `StageState` moved to `LegacyStageState`, the only class that took them.
