@@ -200,6 +200,12 @@ class ReassignedFrequency(Dense):
         return super().forward(values * self.frequency)
 
 
+class ReassignedPersistentFrequency(ReassignedFrequency):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("frequency", self.original)
+
+
 class LazyMean(Dense):
     def __init__(self):
         super().__init__()

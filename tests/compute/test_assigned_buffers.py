@@ -30,6 +30,12 @@ def test_state_outside_persistent_buffers_is_refused(tmp_path, job, message):
         assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the attribute gets a copy of the tensor")
+def test_attribute_keeps_the_tensor_of_a_reassigned_buffer(tmp_path):
+    job = create_job(module_class="WithFirst", layer="ReassignedPersistentFrequency")
+    assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+
+
 @pytest.mark.parametrize("is_full_state", [False, True])
 def test_successor_continues_a_buffer_that_was_none(tmp_path, is_full_state):
     pipeline = start_pipeline(job := create_job(module_class="WithFirst", layer="LazyMean"))
