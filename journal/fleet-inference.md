@@ -142,3 +142,9 @@ Staleness is by the wall clock. Comparing with the source's newest row would cal
 | Another client has the holders of a stage | This one waits, for up to the timeout |
 | The client is killed, or cannot tell a holder that it is done | That holder ends the process after 30 s |
 | Training leaves no idle CPU time | It slows down by about that share while the passes run |
+
+## Opening 240 sessions
+
+On 240 machines, the first attempt of a refresh failed on all ten holders of the last stage, and the second used only 223 holders. Their logs show no session. The client dials all of them at once, and the
+transport drops a message that waits for its connection for over a second. So the opening request was dropped, and the next poll found no session. That is inferred from the logs, and reproduced in virtual time.
+A poll now repeats an opening request that has no answer. The refresh took 101 s with the fault, and was not measured again.

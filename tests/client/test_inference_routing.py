@@ -170,6 +170,13 @@ def test_holder_without_idle_time_delays_only_its_first_batches(monkeypatch, quo
     assert fleet.run_batches(100) < quorum_size * 100 * PASS_S / 2 + 5
 
 
+def test_holders_whose_connection_takes_longer_than_a_message_waits_get_batches(monkeypatch):
+    fleet = Fleet(monkeypatch, quorum_size=2)
+    fleet.is_lost = lambda sender, recipient, message: recipient in fleet.names[2] and fleet.loop.time() < 1.2
+    fleet.run_batches(30)
+    assert all(holder.pass_count > 0 for holder in fleet.holders.values())
+
+
 def test_long_passes_are_not_repeated(monkeypatch):
     fleet = Fleet(monkeypatch)
     for holder in fleet.holders.values():

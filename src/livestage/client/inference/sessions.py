@@ -65,6 +65,7 @@ class Session:
         self._request_ids = itertools.count(1)
         self._poll_times: dict[int, float] = {}
         self._close_id: int | None = None
+        self._open_request: InferenceRequest | None = None
 
     def start_call(
         self, call: InferenceCall, payload: Buffer = b"", input_timeout_s: float = 0.0, **fields: Any
@@ -88,8 +89,11 @@ class Session:
         now = time.monotonic()
         if call := next((call for call in self.calls.values() if now - call.start_time >= timeout_s), None):
             self.close(UnavailableError(f"{call.description} did not return within {timeout_s:g} s"), call)
-        else:
-            self._poll_times[self._send_request(InferenceCall.POLL)] = now
+            return
+        if self._open_request is not None and self._open_request.request_id in self.calls:
+            # A slow dial drops it. A holder that has it ignores the repeat.
+            self._messenger.send(self.name, self._open_request)
+        self._poll_times[self._send_request(InferenceCall.POLL)] = now
 
     def handle_response(self, response: InferenceResponse) -> None:
         call, poll_time = self.calls.get(response.request_id), self._poll_times.pop(response.request_id, None)
@@ -131,5 +135,7 @@ class Session:
     def _send_request(self, call: InferenceCall, payload: Buffer = b"", **fields: Any) -> int:
         request_id, needed_ids = next(self._request_ids), tuple(self.output_ids | self.calls.keys())
         request = InferenceRequest(request_id, call, memoryview(payload), needed_ids, self.stage, **fields)
+        if call is InferenceCall.OPEN:
+            self._open_request = request
         self._messenger.send(self.name, request)
         return request_id
