@@ -174,3 +174,33 @@ What stands in the way of twice the limit is now mostly the executor: it compute
 Since those runs, copies choose their sources differently, executors lower their priority later, and a starved holder loses its shard. No run has dropped a link or measured a worker's memory
 with the final job, and `4c704af5` ran on other machines. One host cannot hold 240 full-size stages. The questions for 240 machines: does the release still keep up, how long do its migrations take,
 what does a link drop cost at that load, what does the forecast benchmark itself report, and how fast are `4c704af5` and PyTorch on the same machines?
+
+All runs were of `78123802` on one set of Zen 5 machines, with int8 peaks of 0.57 to 1.87 (mean 1.37) trillion multiplications a second and 18 to 67 (mean 43) GB/s.
+[Performance](../docs/performance.md#the-reference-job) has each run's rate and stalls. All had `patch_length = 42`.
+
+| | 8,192 every 2 s | 32,768, saturated |
+|---|---|---|
+| A step on 240 servers, s | 2.00, set by the feed | 3.03 |
+| The limit, s: cores and memory; links; latency | 0.34; 0.40; 0.12 | 1.23; 0.61; 0.12 |
+| The step over the limit | | 2.45 |
+| Forward passes: half; 90%; last, s | 0.50; 0.67; 0.81 | 1.44; 1.98; 3.63 |
+| Backward passes | 1.17; 1.42; 1.62 | 3.39; 4.51; 7.80 |
+| Weight gradients | 1.46; 1.74; 2.10 | 4.48; 5.34; 8.96 |
+| Sums | 1.77; 2.04; 2.50 | 5.20; 5.70; 7.18 |
+| Update and vote | 2.18; 2.24; 2.52 | 6.54; 6.64; 9.28 |
+| Executors computing, until 90% have voted | 39% | 71% |
+| Waiting for activations; their gradients; the total norm; pieces and sums; the worker or a view | 12%; 21%; 9%; 9%; 9% | 6%; 9%; 1%; 11%; 2% |
+| Cores: executor; worker; network and others; stolen; idle | 28%; 4%; 8%; 5%; 54% | 55%; 5%; 11%; 6%; 24% |
+| The last ones | In three of six steps, a server with passes of 3.2 to 4.2 times the median and a third of the work | In all six, one of two servers with passes of 2.0 to 4.6 times the median |
+
+- **The saturated rate rose from 9,127 to 10,727 because of the machines,** whose mean peak was 24% higher. The ratio to the limit is unchanged.
+- **The longest stall of a planned change was 1.31 s, where the last run had 0.66 s.** It was the step during which the 40 released servers were killed, and it was not traced.
+  The second longest was 1.08 s, during the return. These are single runs, so they cannot tell a regression from a slow server's episode: the undisturbed saturated run had a stall of 1.96 s.
+- **Link drops.** Three holders of different stages were each cut off from all machines for 10 s. The longest commit intervals during the drops were 2.53, 2.42 and 3.07 s. Each was demoted after 3 s, and a holder again 2 s after its link returned.
+  The checker was not told of these faults, so it applied the 5 s of a planned change.
+- **The refresh** took 101 s, including a [failed first attempt](fleet-inference.md#opening-240-sessions). A batch's latency rose from 3 s to about 3.8 s meanwhile, and once to 6.9 s.
+- **`4c704af5`** made 3,509 tokens a second on all 240 servers, without a reclaim, and so would fall behind 8,192 every 2 s. The release's 3.1 times that rate includes its four times larger step.
+- **PyTorch's** three timed steps took 26.8, 17.7 and 22.2 s.
+- The logs of these runs were not replayed.
+
+What stands in the way of twice the limit: the executors alone compute for 2.15 s, which is 1.75 times the limit. The rest is waiting, mostly for servers whose speed changes faster than a layout follows.
