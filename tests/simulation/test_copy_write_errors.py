@@ -106,3 +106,14 @@ def test_record_error_remains_after_a_copy_while_no_record_fits(monkeypatch: pyt
         wait_for_setup(simulation, lambda: scheduler.coverage.get("copy_finished", 0) > copy_count, "a copy")
         scheduler.run_for(10)
         assert "cannot write a step record" in get_problem(simulation, node)
+
+
+def test_record_error_is_reported_after_a_checkpoint_error(monkeypatch: pytest.MonkeyPatch) -> None:
+    with create_simulation(settings=Settings(server_count=6)) as simulation:
+        simulation.warm_up()
+        scheduler, node = simulation.scheduler, simulation.cluster.get_holders(0)[0]
+        fail_writes(monkeypatch, node, CHECKPOINT_DIRECTORY)
+        assert scheduler.run_until(lambda: "cannot write a checkpoint" in get_problem(simulation, node), 120)
+        node.disk.is_full = True
+        assert scheduler.run_until(lambda: "cannot write a step record" in get_problem(simulation, node), 10)
+        assert scheduler.coverage["disk_error"] == 2

@@ -132,7 +132,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     progress: CopyProgress | None
     failure: StepFailure | None
     disk_error: str | None
-    """The last failure to write, until a write succeeds again."""
+    """The first failure to write a kind of file, until such a write succeeds again."""
     last_corruption: str | None
     """What the newest of `counters.corruption_count` detections found."""
     is_waiting_for_input: bool

@@ -27,8 +27,8 @@ class Report:
         self._disk_errors: dict[FileKind, str] = {}
 
     def get_disk_error(self) -> str | None:
-        """Return the error of a kind of file whose last write failed."""
-        return next(iter(self._disk_errors.values()), None)
+        """Return the error of a kind of file whose last write failed, preferring the one that stops votes."""
+        return self._disk_errors.get(FileKind.STEP_RECORD) or next(iter(self._disk_errors.values()), None)
 
     def add_counts(self, **increments: float) -> None:
         totals = {name: getattr(self.counters, name) + increment for name, increment in increments.items()}
@@ -54,7 +54,7 @@ class Report:
             raise error
         if kind not in self._disk_errors:
             self._outbox.log_event("disk_write_failed", file_kind=kind.value, error=str(error))
-        self._disk_errors[kind] = f"cannot write a {kind.value}: {error}"
+            self._disk_errors[kind] = f"cannot write a {kind.value}: {error}"
 
     def clear_write_errors(self, *kinds: FileKind) -> None:
         for kind in kinds:

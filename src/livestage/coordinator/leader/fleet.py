@@ -288,7 +288,7 @@ class Fleet:
             if previous is not None and heartbeat.last_corruption == previous.last_corruption:
                 worker.recurring_problem, worker.recurrence_time = str(heartbeat.last_corruption), now
             self._context.report_incident("corruption", f"{sender}: {heartbeat.last_corruption}")
-        if heartbeat.disk_error is not None and (previous is None or previous.disk_error is None):
+        if heartbeat.disk_error not in (None, previous and previous.disk_error):
             self._context.report_incident("disk_error", f"{sender}: {heartbeat.disk_error}")
         if not worker.is_responsive:
             self._update_liveness(worker, now)
