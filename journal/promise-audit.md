@@ -217,6 +217,67 @@ all fell at the same phase, about when a step starts, and their stalls are not t
 The recorded run logged `worker_ahead_of_store` twice, which can mean that etcd lost commits. Both came from a deposed
 leader at the end of its partition, and it stepped down within 14 ms.
 
+## Audit of 0.5.0
+
+Another model that wrote none of livestage listed the promises again from the requirements and the manual, and wrote a new recorder and checker, which are not in the repository.
+Its replay loop uses the product's executor and the step function of `benchmarks/audit`, and takes a split's new state from `livestage replay`.
+
+| Promise | A record falsifies it if |
+|---|---|
+| P1: two copies | A stage has fewer than two voters that ran between the batch's submission and its commit |
+| P1: no lost commit | A loss or hash that a client read differs from the final log, also after all disks but one holder's per stage are erased |
+| P2 | Step numbers or hashes do not chain, the replay loop gets another digest, or `livestage replay` and the last export differ in a byte |
+| P3 | An export's weights are not the loop's at its step, or that step is older than a commit seen before the request |
+| P4 | Clients see no commit for 5 s in a drain or join, or for 30 s after a crash, or after the return or `recover` that ends a halt |
+| P5 | A step commits while a stage has no copy, or status does not name the stage, the step and a last holder |
+| P6 | An acknowledged step has other bytes, a producer's numbers skip or repeat, or a batch applies no update without a rollback |
+| Repeats | A repeat gets another step or a conflict, or other bytes or a skipped number are accepted |
+| Cursors | `get_producer` returns less than was acknowledged, more than was sent, or another batch's cursor |
+| The feed | The log lacks a row, or has one twice, changed or out of order, after kills, rotations, lost state files and a restore |
+| Predictions, forecasts | A result is not plain PyTorch's on the weights of its one step, or a prediction's step is older than the request |
+| Status, commands | A read is older than the request, a term has two leaders, or a learning-rate scale starts at another step than it returned |
+| Drains, joins | A drain misses its deadline, or erasing a released server breaks another promise |
+| Rollbacks | The step's digests are not those of the restored step, or the `--retrain` batches are not trained once each |
+| Splits | The weights change, or the stage count changes outside a split's step |
+| Backups, restores | The restored job lacks a commit or a batch from before the backup's start, or a cursor is outside the backup's duration |
+| Errors | A node or the feed exits, a client raises an undocumented type, or a command also fails when it is repeated |
+
+Joining with a token, trims, successors, two histories, S3 and unsynced writes are not audited here.
+
+### Runs
+
+Each has 12 workers and 3 coordinators with etcd on four shared cores, links of 100 Mbps, `update_delay = 1`, `"auto"` shards, int8, 2-bit gradients and about 1 MB a stage. Four producers abandon a quarter
+of their calls, beside exports, predictions, and the feed or `forecast --follow`. The 32 faults of a run are kills with kept, old, empty and damaged disks, freezes, partitions, a CPU throttled to 20%
+and a busy competitor. A rollback, a split and a backup each get a crash, and the fleet is then erased and restored.
+
+| Commit | Seed | Model, `priority` | Steps in the lost and the restored log | Calls | Load average | Longest planned stall, s | Longest other stall, s |
+|---|---|---|---|---|---|---|---|
+| `93578103` | 101 | Rows, idle | 368, 625 | 3,104 | 75 to 146 | 2.8 | 15.7 |
+| `93578103` | 102 | Forecaster, idle | 380, 625 | 3,693 | 82 to 144 | 2.9 | 16.0 |
+| `25d7bcb2` | 103 | Forecaster, normal | 404, 902 | 4,279 | 81 to 174 | 1.2 | 6.9 |
+| `25d7bcb2` | 104 | Rows, normal | 477, 998 | 4,044 | 77 to 173 | 1.0 | 15.4 |
+| `e4148680` | 105 | Rows, idle | 393, 743 | 3,167 | 53 to 85 | 0.7 | 13.7 |
+| `e4148680` | 106 | Forecaster, idle | 594, 929 | 4,819 | 56 to 83 | 1.4 | 16.1 |
+
+No run had a violation. A stall includes a normal step. Each run also alters its record in 31 or 32 ways, of 33 in all, and each alteration adds a violation of the expected check.
+
+### Findings
+
+- **Three reports were errors of the checker.** It counted a kill after the restore against a step before it, and expected an update from the empty step of a cancelled split. In seed 104, it expected a halt of 9 s after all
+  holders of a stage were killed. The job halted for 1.6 s, and then a spare that had held the stage 2 s earlier rolled its disk forward, to the digests of the replay. That case now requires a halt, and no commit before the spare is a holder.
+- **The stalls over 9 s all follow a split.** A restarted worker then imports PyTorch for the new revision, instead of inheriting it from the testbed, and up to 12 do so at once on saturated cores. I first suspected the 10 s timer of `Reruns`, but
+  logging its inputs showed learners that had no executor yet. Idle survivors then took 1 s a step, which was no timer either: at normal priority they took 0.2 s.
+- With shards and only starved spares, a drain took 56 s of its 60 s, without a stall. And outside a CPU cgroup, inference took 50% of training's core, not 14%. The manual now says both.
+
+| Reviewed commit | Trial | Result |
+|---|---|---|
+| `955a248e`, one copy behind an uplink | Simulator: 2 to 5 holders, 14 to 55 s of notice, shared or separate uplinks, 22 cases with and without the rule | No stage is lost, against 11. With five leavers and 55 s, only one copy ends in time although two would fit, and the forecast after 2 s names no risk |
+| `fde78b0c`, starved holders | A competitor on one of five holders' core, three times each | Commits at most 1.5, 0.5 and 0.5 s apart; 4.2, 0.7 and 4.1 s without the detection |
+| `2c494d53`, when an executor gives way | A competitor beside a last holder, a killed executor, the spares of a drain, and an update | Commits at most 2.9 s apart. The competitor kept 83 to 93% of a core that other processes used too |
+| `7f771c0c`, the repeated opening request | Replies to the client dropped for 0.5 to 2.5 s, four times each | No new attempt, against two without the repeat |
+| `c3ce0ed4`, `0da9d06e`, the feed's cursor | 142 random histories with a small cursor, deleted files, and lost or old state files | No repeated or skipped row, and no changed type or order. 73 ended in a refusal, each with a schema or positions that the cursor had no room for |
+| `e4148680`, write errors | Read only | No fault found |
+
 ## Runs on earlier commits
 
 | Check | Commit | Size | Result |
