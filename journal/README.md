@@ -171,6 +171,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Review of the caveats](caveat-review.md)
 - [The size of the source](source-size.md)
 - [A new user's trial](new-user-trial.md)
+- [The regression scripts and scenarios on 0.5.0](bugs/regression-scripts-and-scenarios.md)
 
 ## Bugs
 
