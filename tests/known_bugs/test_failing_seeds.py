@@ -1,0 +1,10 @@
+"""Seeds that miss a time limit. A change of the protocol can change their runs without fixing the cause."""
+
+import pytest
+
+from tests.simulation.profiles import run_seed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="holders fall behind on saturated links")
+def test_saturated_stage_regains_all_eight_holders() -> None:
+    assert run_seed(1_003_758_000).violation is None
