@@ -278,6 +278,17 @@ No run had a violation. A stall includes a normal step. Each run also alters its
 | `c3ce0ed4`, `0da9d06e`, the feed's cursor | 142 random histories with a small cursor, deleted files, and lost or old state files | No repeated or skipped row, and no changed type or order. 73 ended in a refusal, each with a schema or positions that the cursor had no room for |
 | `e4148680`, write errors | Read only | No fault found |
 
+## Seeds and the soak on the release
+
+The 20,050 seeds ran in groups over 23 ranges: 1,240 at `51238e85`, 2,460 at `955a248e`, 4,060 at `78123802`, and 12,290 on the source of `e4148680`.
+Seeds 1003758000 and 1004762544 missed the simulator's 120 s for regaining all holders. Both stages have eight, which keep falling behind and rejoining while commits continue. The first also fails at `2fe1688b`.
+
+In the soak, 99 pauses, 100 link drops and 186 kills took effect. Thirteen further kills of the leader did not, since they exclude the coordinator that is never restarted.
+Each worker that was never restarted gained about 4 MB once, near step 10,000, and was flat before and after. The coordinator gained 1 MB after step 3,000.
+
+A full run of the tests at a load average of 130 found one bug: a checkpoint's write error hid the later one of a step record, which is the one that stops votes.
+It also caught a cleanup of the forecaster's options module, which changed the code digest and would have halted every released forecaster job. The upgrades on real processes found that first.
+
 ## Runs on earlier commits
 
 | Check | Commit | Size | Result |

@@ -1,6 +1,7 @@
 # The time of `make test`
 
 In a fresh clone on 32 idle cores, `make test` took 34 minutes. The target was 15, with the same tests, limits and seeds.
+After the changes below, it took 14.1 minutes beside a replay on four of those cores, in one run: 5.7 for the unit tests and 7.1 for the cluster tests. The Debian packages were already installed.
 
 | Phase | Before | Cause |
 |---|---|---|

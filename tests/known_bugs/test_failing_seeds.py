@@ -6,5 +6,6 @@ from tests.simulation.profiles import run_seed
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="holders fall behind on saturated links")
-def test_saturated_stage_regains_all_eight_holders() -> None:
-    assert run_seed(1_003_758_000).violation is None
+@pytest.mark.parametrize("seed", [1_003_758_000, 1_004_762_544])
+def test_saturated_stage_regains_all_eight_holders(seed: int) -> None:
+    assert run_seed(seed).violation is None
