@@ -11,7 +11,7 @@ from livestage.client.batch_import import ImportPolicy
 from livestage.client.carry_over import carry_over_batches
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError
-from livestage.protocol.records import ROLLBACK_PRODUCER
+from livestage.protocol.records import LEADER_PRODUCERS
 from livestage.storage import log_format
 from livestage.storage.files import LocalFileSystem
 from livestage.storage.snapshot_check import SnapshotSummary
@@ -46,7 +46,7 @@ def list_numbers(job):
 
 
 def get_sequences(job):
-    return {name: record.sequence for name, record in job.producers.items() if name != ROLLBACK_PRODUCER}
+    return {name: record.sequence for name, record in job.producers.items() if name not in LEADER_PRODUCERS}
 
 
 def run_with_interruption(job, generator, command):

@@ -18,6 +18,7 @@ from livestage.protocol.job import JobConfig, JobManifest, StageManifest
 from livestage.protocol.origins import ImportedSource
 from livestage.protocol.records import (
     EMPTY_BATCH,
+    LEADER_PRODUCERS,
     ROLLBACK_PRODUCER,
     BatchRecord,
     CommitRecord,
@@ -225,7 +226,7 @@ class JobModel:
         self.predecessor_job_ids = inheritance.predecessor_job_ids or self.predecessor_job_ids
         self.predecessor_sequences |= inheritance.predecessor_sequences
         for record in inheritance.last_batches:
-            assert record.producer != ROLLBACK_PRODUCER
+            assert record.producer not in LEADER_PRODUCERS
             if record.sequence > self.get_last_sequence(record.producer):
                 self.producers[record.producer] = replace(record, step=0)
                 self.cursors[record.producer] = inheritance.cursors.get(record.producer)

@@ -9,6 +9,7 @@ from livestage.client import batch_import, resubmission
 from livestage.client.batch_import import ImportPolicy
 from livestage.client.stopped_job import StoppedJob
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.records import EMPTY_BATCH, ROLLBACK_PRODUCER, SPLIT_PRODUCER
 from tests.client.imports import (
     ALL_STEPS,
     NO_STEPS,
@@ -66,6 +67,18 @@ def test_successor_reaches_the_state_that_its_predecessor_would_have(tmp_path):
         assert len(new.records) == len(new.states[-1]), seed
         assert get_sequences(new) == get_sequences(old), seed
         assert new.predecessor_sequences == {name: (last,) for name, last in get_sequences(old).items()}, seed
+
+
+@pytest.mark.parametrize("producer", [ROLLBACK_PRODUCER, SPLIT_PRODUCER])
+@pytest.mark.parametrize("position", ["before_snapshot", "after_snapshot", "queued"])
+def test_successor_gets_no_batch_that_a_leader_created(tmp_path, producer, position):
+    old, new = add_batches(JobModel("old"), [1]), JobModel("new")
+    old.append_batch(EMPTY_BATCH, producer)
+    add_batches(old, [2, 3], should_commit=position != "queued")
+    step = 3 if position == "before_snapshot" else 1
+    resubmit_batches(new, [old.write_directory(tmp_path / "old")], step)
+    assert list_numbers(new) == ([3] if position == "before_snapshot" else [2, 3])
+    assert {*new.producers} == {*new.predecessor_sequences} == {"a"}
 
 
 def test_accepted_loss_passes_on_the_batches_around_a_damaged_one(tmp_path):

@@ -14,7 +14,7 @@ from livestage.protocol.inheritance import (
     Inheritance,
     create_inherited_batch,
 )
-from livestage.protocol.records import ROLLBACK_PRODUCER, BatchRecord
+from livestage.protocol.records import LEADER_PRODUCERS, BatchRecord
 
 
 @dataclass
@@ -124,8 +124,7 @@ def fill_sequence_gaps(
         for name, record in last_batches.items()
         if record.sequence > sequences.get(name, record.sequence)
     ]
-    # Each job's leader numbers its own rollbacks' empty batches.
-    return [batch for batch in filled if batch.record.producer != ROLLBACK_PRODUCER]
+    return [batch for batch in filled if batch.record.producer not in LEADER_PRODUCERS]
 
 
 def submit_planned_batches(

@@ -25,7 +25,7 @@ from livestage.protocol.origins import (
     create_unique_origin,
     is_import_producer,
 )
-from livestage.protocol.records import ROLLBACK_PRODUCER, SPLIT_PRODUCER, BatchRecord, CommitRecord
+from livestage.protocol.records import LEADER_PRODUCERS, BatchRecord, CommitRecord
 from livestage.protocol.status import ClusterStatus
 from livestage.protocol.text import format_names
 from livestage.storage.batch_index import BatchKey, compute_producer_key, identify_batch
@@ -141,7 +141,7 @@ def _read_status_and_producers(
     So whatever an overlapping command submits after the head, this one submits as a repeat or a conflict.
     """
     names = {name for name in other.get_last_batches() if not is_import_producer(name)}
-    names = names - {ROLLBACK_PRODUCER, SPLIT_PRODUCER} | {CARRIED_OVER_PRODUCER}
+    names = names - LEADER_PRODUCERS | {CARRIED_OVER_PRODUCER}
     while True:
         producers = {name: client.get_producer(name) for name in names}
         status = _wait_for_queued_batches(client)

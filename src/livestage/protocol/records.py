@@ -16,6 +16,8 @@ ROLLBACK_PRODUCER = "(rollback)"
 """Of the batch without rows that a rollback's step has if none is queued."""
 SPLIT_PRODUCER = "(split)"
 """Of the batch without rows that reserves the step of a new split."""
+LEADER_PRODUCERS = frozenset((ROLLBACK_PRODUCER, SPLIT_PRODUCER))
+"""All producers whose batches a leader creates. Each job numbers its own, and no client may name them."""
 EMPTY_BATCH = (2).to_bytes(8, "little") + b"{}"
 _REDUCTION_LAYOUT = struct.Struct("<dd")
 REDUCTION_SIZE = _REDUCTION_LAYOUT.size

@@ -8,7 +8,7 @@ import blake3
 import msgspec
 from msgspec import Struct
 
-from livestage.protocol.records import ROLLBACK_PRODUCER, CommitRecord
+from livestage.protocol.records import LEADER_PRODUCERS, CommitRecord
 from livestage.testbed.checking.evidence import Evidence
 from livestage.testbed.checking.history import History, WorkerDisk
 from livestage.testbed.checking.timeline import Interval, Timeline, subtract_intervals
@@ -253,7 +253,11 @@ def _check_batches(history: History, evidence: Evidence) -> Iterator[str]:
         if key in logged_steps:
             yield f"batch {key} is in steps {logged_steps[key]} and {record.step}"
         logged_steps[key] = record.step
-        if record.batch.producer == ROLLBACK_PRODUCER and record.spec.rollback is not None:
+        if (
+            record.batch.producer in LEADER_PRODUCERS
+            and record.spec.is_skipped
+            and not record.batch.row_count
+        ):
             continue
         if key not in submissions:
             yield f"step {record.step} has batch {key}, which was never submitted"
