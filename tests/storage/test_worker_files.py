@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.records import Reduction, StepSpec
+from livestage.protocol.revisions import StoredStage
 from livestage.protocol.state import StateImage, describe_state
 from livestage.protocol.streams import PayloadStream
 from livestage.storage import checkpoints, worker_disk
@@ -136,8 +137,8 @@ def test_damaged_identity_on_a_full_disk_leaves_the_checkpoint_available(tmp_pat
     for path in ("identity", worker_disk.get_checkpoint_path(3, 5)):
         file_system.write(path, 0, [b"abc"])
     monkeypatch.setattr(file_system, "write", fail_write)
-    stage, damage = worker_disk.open_worker_disk(file_system, "job")
-    assert stage == 3 and "identity" in damage
+    checkpoint, damage = worker_disk.open_worker_disk(file_system, "job")
+    assert checkpoint.stage == 3 and "identity" in damage
 
 
 def test_failed_sync_evicts_the_cached_pages(tmp_path, monkeypatch):
@@ -151,3 +152,23 @@ def test_failed_sync_evicts_the_cached_pages(tmp_path, monkeypatch):
     with pytest.raises(OSError, match="Input/output"):
         file_system.sync_file("file")
     assert calls == [(0, 0, os.POSIX_FADV_DONTNEED)]
+
+
+def test_image_of_a_committed_split_is_reported_and_outlasts_the_loss_of_the_stage(tmp_path):
+    file_system = LocalFileSystem(tmp_path)
+    worker_disk.open_worker_disk(file_system, "job")
+    for path in (worker_disk.get_checkpoint_path(0, 4), worker_disk.get_split_path(2, 9)):
+        file_system.write(path, 0, [b"state"])
+    assert worker_disk.open_worker_disk(file_system, "job") == (StoredStage(0, 4), None)
+    worker_disk.delete_incomplete_files(file_system, split_step=9)
+    assert worker_disk.find_split_image(file_system) == StoredStage(2, 9)
+    worker_disk.delete_incomplete_files(file_system, split_step=0)
+    assert worker_disk.find_split_image(file_system) is None
+
+
+def test_interrupted_claim_reports_the_checkpoint_of_the_newer_split(tmp_path):
+    file_system = LocalFileSystem(tmp_path)
+    worker_disk.open_worker_disk(file_system, "job")
+    for stage, version in ((0, 4), (1, 9), (2, 4)):
+        file_system.write(worker_disk.get_checkpoint_path(stage, version), 0, [b"state"])
+    assert worker_disk.open_worker_disk(file_system, "job") == (StoredStage(1, 9), None)

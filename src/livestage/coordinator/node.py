@@ -30,6 +30,7 @@ from livestage.protocol.job import JobManifest
 from livestage.protocol.metadata import MetadataStore, TransactionResult
 from livestage.protocol.quorum import QUORUM_SIZE
 from livestage.protocol.records import CommitRecord
+from livestage.protocol.revisions import StoredStage, select_stored_stage
 from livestage.protocol.status import CoordinatorStatus
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.witness import NO_WITNESS, HistorySummary, Witness, describe_witness
@@ -474,6 +475,9 @@ class Node:
                 self._local_log.server.handle_commit_request(sender, message)
 
     def _handle_worker_heartbeat(self, sender: str, heartbeat: messages.Heartbeat) -> None:
+        if self.leader is not None or not self.has_caught_up:  # Only then is `disk_stage` used.
+            state = self.copy.get_state() if self.leader is None else self.leader.state
+            heartbeat = _resolve_disk_stage(heartbeat, state.settings.split_step)
         self.revocations.handle_worker_tag(sender, heartbeat.revocation_tag)
         self._announcer.record_worker_address(sender, heartbeat.address)
         witness = heartbeat.witness
@@ -563,3 +567,15 @@ class Node:
             return None
         description = f"{self._context.name} reaches {own_count} workers and a peer hears {peer_count}"
         return Obstacle(description, TIMEOUTS.demotion_s)
+
+
+def _resolve_disk_stage(heartbeat: messages.Heartbeat, split_step: int) -> messages.Heartbeat:
+    """Make `disk_stage` a stage of the current split, whose commit the worker may not have heard of."""
+    if not split_step:
+        return heartbeat
+    stage = heartbeat.disk_stage
+    checkpoint = None if stage is None else StoredStage(stage, heartbeat.disk_version)
+    stored = select_stored_stage(checkpoint, heartbeat.split_image, split_step)
+    if stored is checkpoint:
+        return heartbeat
+    return replace(heartbeat, disk_stage=None if stored is None else stored.stage)

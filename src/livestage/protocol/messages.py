@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 
 from livestage.protocol.catch_up import CatchUpEstimate
 from livestage.protocol.records import Reduction, Revision, Rollback, StageCommit, StageResult, StepSpec
-from livestage.protocol.revisions import Proposal, ProposalResult, StagedImage
+from livestage.protocol.revisions import Proposal, ProposalResult, StagedImage, StoredStage
 from livestage.protocol.revocations import RevocationList
 from livestage.protocol.shards import ShardResult, StepAssignment, SumResult
 from livestage.protocol.speeds import HolderSpeed
@@ -191,6 +191,10 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """A `ViewDelta` since the last view did not apply to it."""
     is_starved: bool = False
     """Other processes have kept the executor from the CPU for `TIMEOUTS.lag_s`."""
+    disk_version: int = 0
+    """That of a checkpoint of `disk_stage`, which tells the split that the stage number refers to."""
+    split_image: StoredStage | None = None
+    """A synced image of a new split, until a view says whether that split has committed."""
 
 
 class ReportRevocations(Message, frozen=True):

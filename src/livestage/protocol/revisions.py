@@ -50,6 +50,22 @@ class StagedImage(Struct, frozen=True, array_like=True):
     state_digest: bytes
 
 
+class StoredStage(Struct, frozen=True, array_like=True):
+    """Identifies a checkpoint or a split's image on a worker's disk. Each split numbers its own stages."""
+
+    stage: int
+    version: int
+
+
+def select_stored_stage(
+    checkpoint: StoredStage | None, split_image: StoredStage | None, split_step: int
+) -> StoredStage | None:
+    """Return the one that belongs to the split of `split_step`, which is 0 for the job's first stages."""
+    if split_image is not None and split_image.version == split_step:
+        return split_image
+    return checkpoint if checkpoint is not None and checkpoint.version >= split_step else None
+
+
 def get_revision_number(revision: Revision | None) -> int:
     return 0 if revision is None else revision.number
 

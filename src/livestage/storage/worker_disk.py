@@ -3,6 +3,7 @@
     identity                                  the job that the directory belongs to
     checkpoints/<stage>-<version>.checkpoint  see `checkpoints.py`
     checkpoints/<stage>.partial               a copy in progress
+    checkpoints/<stage>-<step>.split.tmp      a new split's image, which is committed state if <step> commits
     records/<stage>-<step>.record             see `step_records.py`
     abandoned-<term>-<incarnation>/           the files of a history that was not chosen
 
@@ -18,6 +19,7 @@ from msgspec import Struct
 
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.revisions import StoredStage
 from livestage.storage.files import (
     PROBE_FILE,
     TEMPORARY_SUFFIX,
@@ -35,6 +37,8 @@ CHECKPOINT_DIRECTORY = "checkpoints"
 RECORD_DIRECTORY = "records"
 _IDENTITY_PATH = "identity"
 _FILE_NAME = re.compile(r"(\d{3})(?:-(\d{12}))?\.(checkpoint|partial|record)")
+_CHECKPOINT_NAME = re.compile(r"(\d{3})-(\d{12})\.checkpoint")
+_SPLIT_IMAGE_NAME = re.compile(r"(\d{3})-(\d{12})\.split" + re.escape(TEMPORARY_SUFFIX))
 
 
 class _Identity(Struct, frozen=True):
@@ -80,8 +84,8 @@ def get_staged_record_path(stage: int) -> str:
     return f"{RECORD_DIRECTORY}/{stage:03d}.rollback{TEMPORARY_SUFFIX}"
 
 
-def open_worker_disk(file_system: FileSystem, job_id: str) -> tuple[int | None, str | None]:
-    """Prepare the directory. Return the stage that it has a checkpoint of, and any damage repaired."""
+def open_worker_disk(file_system: FileSystem, job_id: str) -> tuple[StoredStage | None, str | None]:
+    """Prepare the directory. Return its newest checkpoint, and any damage repaired."""
     damage = None
     try:
         identity, _ = _IDENTITY_FORMAT.decode(read_small_file(file_system, _IDENTITY_PATH), _IDENTITY_PATH)
@@ -104,15 +108,29 @@ def open_worker_disk(file_system: FileSystem, job_id: str) -> tuple[int | None, 
     with suppress_errno(errno.EROFS):
         file_system.create_directory(CHECKPOINT_DIRECTORY)
         file_system.create_directory(RECORD_DIRECTORY)
-    matches = map(_FILE_NAME.fullmatch, file_system.list_directory(CHECKPOINT_DIRECTORY))
-    return next((int(match[1]) for match in matches if match and match[3] == "checkpoint"), None), damage
+    return _find_newest_file(file_system, _CHECKPOINT_NAME), damage
 
 
-def delete_incomplete_files(file_system: FileSystem) -> None:
-    """Delete the temporary files and the partial copy that a worker without a stage has no use for."""
+def find_split_image(file_system: FileSystem) -> StoredStage | None:
+    return _find_newest_file(file_system, _SPLIT_IMAGE_NAME)
+
+
+def _find_newest_file(file_system: FileSystem, name_pattern: re.Pattern[str]) -> StoredStage | None:
+    """An interrupted claim can leave the checkpoints of two splits."""
+    matches = map(name_pattern.fullmatch, file_system.list_directory(CHECKPOINT_DIRECTORY))
+    files = (StoredStage(int(match[1]), int(match[2])) for match in matches if match)
+    return max(files, key=lambda file: file.version, default=None)
+
+
+def delete_incomplete_files(file_system: FileSystem, split_step: int) -> None:
+    """Delete the temporary files and the partial copy that a worker without a stage has no use for.
+
+    The image of the committed split, that of `split_step`, stays like any other checkpoint.
+    """
     for directory in (CHECKPOINT_DIRECTORY, RECORD_DIRECTORY):
         for name in file_system.list_directory(directory):
-            if name.endswith((TEMPORARY_SUFFIX, ".partial")):
+            is_committed = (match := _SPLIT_IMAGE_NAME.fullmatch(name)) and int(match[2]) == split_step
+            if name.endswith((TEMPORARY_SUFFIX, ".partial")) and not is_committed:
                 file_system.delete(f"{directory}/{name}")
 
 

@@ -14,7 +14,7 @@ from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.trace import TraceEvent, TraceRequest, TraceResponse
 from livestage.storage.revocation_file import read_revocations
 from livestage.storage.witness_file import read_witness
-from livestage.storage.worker_disk import open_worker_disk
+from livestage.storage.worker_disk import find_split_image, open_worker_disk
 from livestage.worker import actions
 from livestage.worker.actions import Action, ComputeTask, DiskTask, Event, StopExecutor, Task, TaskFinished
 from livestage.worker.drain_schedule import DrainSchedule
@@ -77,9 +77,12 @@ class Worker:
         `uptime_s` is the time for which the process has already run.
         """
         start_time = self._environment.get_time() - uptime_s
-        disk_stage, damage = open_worker_disk(self._file_system, self._job_id)
+        checkpoint, damage = open_worker_disk(self._file_system, self._job_id)
+        split_image = find_split_image(self._file_system)
         witness, revocations = read_witness(self._file_system), read_revocations(self._file_system)
-        self._perform_actions(self.machine.start(disk_stage, damage, witness, revocations, start_time))
+        self._perform_actions(
+            self.machine.start(checkpoint, split_image, damage, witness, revocations, start_time)
+        )
         self._handle_tick()
 
     def set_config(self, config: WorkerConfig) -> None:

@@ -42,6 +42,7 @@ from livestage.protocol.replication import (
     StoreWitness,
     TermConfirmed,
 )
+from livestage.protocol.revisions import StoredStage, select_stored_stage
 from livestage.protocol.revocations import RevocationList
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.protocol.view_deltas import apply_delta
@@ -78,9 +79,12 @@ class _ClaimFiles(DiskTask):
         return claim_stage_files(file_system, self.stage, self.split_step)
 
 
+@dataclass(eq=False)
 class _DeleteIncompleteFiles(DiskTask):
+    split_step: int
+
     def run(self, file_system: FileSystem) -> None:
-        delete_incomplete_files(file_system)
+        delete_incomplete_files(file_system, self.split_step)
 
 
 class WorkerMachine:
@@ -116,7 +120,8 @@ class WorkerMachine:
         self._coordinators = CoordinatorList(self._outbox, config.coordinators)
         self._leader: str | None = None
         self._has_missed_view = False
-        self._disk_stage: int | None = None
+        self._checkpoint: StoredStage | None = None
+        """What the disk has while no session runs."""
         self._claim_time = self._broadcast_time = -math.inf
         """When the next claim is due, and when the last heartbeat went to all coordinators."""
         self._reported_state: object = None
@@ -141,7 +146,8 @@ class WorkerMachine:
 
     def start(
         self,
-        disk_stage: int | None,
+        checkpoint: StoredStage | None,
+        split_image: StoredStage | None,
         damage: str | None,
         witness: Witness,
         revocations: RevocationList,
@@ -150,7 +156,7 @@ class WorkerMachine:
         self._start_time = start_time
         self._witnesses.set_durable_witness(witness)
         self._revocations.durable_list = revocations
-        self._disk_stage = disk_stage
+        self._checkpoint, self._split.stored_image = checkpoint, split_image
         if damage is not None:
             self._report.record_corruption(damage)
         self._coordinators.adopt_set(CoordinatorSet())
@@ -178,7 +184,8 @@ class WorkerMachine:
                 elif isinstance(message, AnnounceCoordinators):
                     self._handle_announcement(sender, message)
                 elif isinstance(message, SplitOffer):
-                    if is_operator(sender):
+                    # A claim deletes the image of an uncommitted split. The client repeats the offer.
+                    if is_operator(sender) and self.phase is not WorkerPhase.CLAIMING:
                         self._split.handle_offer(sender, message, self.view)
                 elif self.session is not None:
                     self.session.handle_message(sender, message)
@@ -229,10 +236,11 @@ class WorkerMachine:
         """The terms and epochs of the other history's views mean nothing in this one."""
         if self._witnesses.request_discard(request, sender):
             self._outbox.log_event("history_left", is_state_abandoned=request.is_state_abandoned)
-            self._change_stage(None)
-            self.view = None
+            split_image = self._split.stored_image
+            self._end_session()
+            self.view, self._split.stored_image = None, split_image
             if request.is_state_abandoned:
-                self._disk_stage = None
+                self._checkpoint = self._split.stored_image = None
 
     def _handle_announcement(self, sender: str, announcement: AnnounceCoordinators) -> None:
         """The leader's set also replaces one with a higher version, which can be of an abandoned history."""
@@ -277,16 +285,21 @@ class WorkerMachine:
             self._dials.set_targets(view.dial_targets)
             self._spare_disk.is_probe_requested = True
         if old is None or (view.stage, view.split_step) != (old.stage, old.split_step):
-            self._change_stage(view.stage)
-            if old is not None and view.split_step != old.split_step:
-                self._disk_stage = None
+            self._change_stage(view.stage, view.split_step)
         elif self.session is not None:
             self.session.handle_view(view)
         self._split.handle_view(view)
 
-    def _change_stage(self, stage: int | None) -> None:
+    def _get_checkpoint(self) -> StoredStage | None:
+        if self.session is None:
+            return self._checkpoint
+        stage = self.session.get_disk_stage()
+        return None if stage is None else StoredStage(stage, self.session.get_base_version())
+
+    def _end_session(self) -> None:
+        """Delete no file, since only a view says which ones are obsolete."""
+        self.phase, self._checkpoint = WorkerPhase.IDLE, self._get_checkpoint()
         if self.session is not None:
-            self._disk_stage = self.session.get_disk_stage()
             self.session.close()
             self.session = None
             self._outbox.add_action(actions.StopExecutor.CLOSE)
@@ -294,12 +307,15 @@ class WorkerMachine:
         self._outbox.cancel_tasks(Task)
         self._spare_disk.has_write_failed |= self._report.get_disk_error() is not None
         self._report.clear_write_errors(*FileKind)
+
+    def _change_stage(self, stage: int | None, split_step: int) -> None:
+        stored = select_stored_stage(self._get_checkpoint(), self._split.stored_image, split_step)
+        self._end_session()
+        self._checkpoint = stored if stored is not None and stage in (None, stored.stage) else None
         if stage is None:
-            self.phase = WorkerPhase.IDLE
-            self._outbox.start_task(_DeleteIncompleteFiles())
+            self._outbox.start_task(_DeleteIncompleteFiles(split_step))
         else:
             self.phase = WorkerPhase.CLAIMING
-            self._disk_stage = stage if stage == self._disk_stage else None
 
     def _claim_files(self) -> None:
         """List the directory once the previous session's last write has ended."""
@@ -424,7 +440,7 @@ class WorkerMachine:
 
     def _create_heartbeat(self) -> Heartbeat:
         view, session, report, config = self.view, self.session, self._report, self._config
-        deadline = self.drain_deadline
+        deadline, checkpoint = self.drain_deadline, self._get_checkpoint()
         return Heartbeat(
             incarnation=self.incarnation,
             address=config.address,
@@ -438,7 +454,9 @@ class WorkerMachine:
             view_sequence=view.sequence if view else 0,
             membership_version=view.membership_version if view else 0,
             epoch=view.epoch if view else 0,
-            disk_stage=session.get_disk_stage() if session else self._disk_stage,
+            disk_stage=None if checkpoint is None else checkpoint.stage,
+            disk_version=0 if checkpoint is None else checkpoint.version,
+            split_image=self._split.stored_image,
             base_version=session.get_base_version() if session else NO_VERSION,
             durable_version=session.get_durable_version() if session else NO_VERSION,
             durable_digest=session.stepper.digest if session else b"",

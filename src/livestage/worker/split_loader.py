@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.messages import ObjectKind, ReadResponse, SplitOffer, View
-from livestage.protocol.revisions import ProposalResult, StagedImage
+from livestage.protocol.revisions import ProposalResult, StagedImage, StoredStage
 from livestage.protocol.state import StateImage, describe_state
 from livestage.storage.checkpoint_writer import write_checkpoint_file
 from livestage.storage.checkpoints import CheckpointHeader
@@ -39,6 +39,8 @@ class WriteSplitImage(DiskTask):
 class SplitLoader:
     def __init__(self, outbox: Outbox) -> None:
         self.staged_image: StagedImage | None = None
+        self.stored_image: StoredStage | None = None
+        """The synced file, which an earlier process may have written."""
         self.failure: ProposalResult | None = None
         self._outbox = outbox
         self._offer: SplitOffer | None = None
@@ -70,6 +72,7 @@ class SplitLoader:
         offer = task.offer
         if error is None:
             self.staged_image = StagedImage(offer.proposal_id, offer.state_digest)
+            self.stored_image = StoredStage(offer.stage, offer.step)
         else:
             self.failure = ProposalResult(offer.proposal_id, f"it cannot store stage {offer.stage}: {error}")
 
@@ -86,4 +89,5 @@ class SplitLoader:
         if self._download is not None:
             self._download.cancel()
         self._outbox.cancel_tasks(WriteSplitImage)
-        self.staged_image = self.failure = self._offer = self._reader = self._download = None
+        self.staged_image = self.stored_image = self.failure = None
+        self._offer = self._reader = self._download = None
