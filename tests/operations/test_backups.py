@@ -3,14 +3,17 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import subprocess
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from livestage.backup import catalog
-from livestage.backup.creation import create_backup
-from livestage.backup.locations import DirectoryLocation
+from livestage.backup.creation import IncompleteBackupError, create_backup
+from livestage.backup.locations import BucketLocation, DirectoryLocation
+from livestage.backup.restoration import extract_log
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.config_files import save_config
@@ -222,6 +225,79 @@ def test_failed_backup_leaves_earlier_ones_and_later_ones_repair_and_expire_file
         assert {str(path.relative_to(url)) for path in read_files(url)} == expected_paths
         assert len(expected_paths) == 3
         assert replay_backup(url, tmp_path / "log") == export_state(cluster, tmp_path / "state")
+
+
+def test_backup_without_a_current_snapshot_stores_the_log_and_does_not_count(tmp_path, monkeypatch):
+    location = DirectoryLocation(url := tmp_path / "backups")
+    with LocalCluster(tmp_path / "cluster", job := create_job(), 2) as cluster:
+        client = cluster.client
+
+        def back_up_without_space(origin_step):
+            with monkeypatch.context() as patch:
+                patch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=0))
+                with pytest.raises(IncompleteBackupError, match=f"are free.*from step {origin_step},"):
+                    create_backup(client, location, keep_count=1)
+            assert catalog.read_backup(location, None).record.step == client.get_status().head
+
+        commit_batches(client, 2)
+        back_up_without_space(0)
+        assert client.get_status().backup_step is None
+        assert create_backup(client, location, keep_count=1).backup.snapshot.last_step == 2
+
+        # The second update has no step yet, so `revision_step` says nothing about the first.
+        for max_lag_steps, batch_count in ((5, 2), (6, 0)):
+            save_config(job_file := tmp_path / "job.toml", replace(job, max_lag_steps=max_lag_steps))
+            run_command("update", job_file, cluster=cluster)
+            if batch_count:
+                commit_batches(client, batch_count)
+        back_up_without_space(2)
+        assert client.get_status().backup_step == 2
+        assert "a restore replays with earlier code" in run_command("status", cluster=cluster).stdout
+        assert "Verified" in run_command("backup", url, cluster=cluster).stdout
+        assert catalog.read_backup(location, None).snapshot.last_step == 4
+
+
+@pytest.mark.parametrize("number", [None, 1])
+def test_extraction_outlasts_the_deletion_of_its_backup(tmp_path, number):
+    """With `number`, the deletion follows the first file. Without, it precedes all files."""
+    location = DirectoryLocation(url := tmp_path / "backups")
+    with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
+        client = cluster.client
+        first_head = commit_batches(client, STEPS_PER_SEGMENT + 1)
+        backup = create_backup(client, location, keep_count=1).backup
+        last_head = commit_batches(client, 1)
+
+        def replace_last_part(*progress):
+            if (path := url / backup.log_parts[-1].path).exists():
+                flip_last_byte(path)
+                create_backup(client, location, keep_count=1)
+                assert not path.exists()
+
+        if number is None:
+            replace_last_part()
+        extracted, first_step = extract_log(location, backup, tmp_path / "log", replace_last_part, number)
+    assert (first_step, extracted.record.step) == (1, last_head if number is None else first_head)
+    assert len(list(LogReader.open_directory(tmp_path / "log").iterate_entries())) == extracted.record.step
+
+
+@requires_s3
+def test_interrupted_write_to_s3_publishes_no_index(tmp_path, monkeypatch):
+    (tmp_path / "s3").mkdir()
+    with run_s3_server(tmp_path / "s3"), LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
+        client, location = cluster.client, BucketLocation("s3://data/job")
+        commit_batches(client, 1)
+        backup = create_backup(client, location, keep_count=3).backup
+
+        def copy_prefix(source, stream, block_bytes):
+            stream.write(source.read(20))
+            raise KeyboardInterrupt
+
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(shutil, "copyfileobj", copy_prefix)
+            catalog.write_index(location, replace(backup, number=2))
+        assert catalog.read_backup(location, None) == backup
+        assert create_backup(client, location, keep_count=3).warnings == []
+        assert location.list_files(catalog.INDEX_DIRECTORY).keys() == catalog.list_indexes(location).keys()
 
 
 @requires_s3

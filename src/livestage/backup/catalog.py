@@ -1,6 +1,6 @@
 """The files of a backup location: an index for each `Backup`, and the `StoredFile`s that backups share.
 
-A backup exists once its index does. The index is written last, and names only files that were read back.
+A backup exists once its index does. The index gets its name last, once it and its files were read back.
 """
 
 import datetime
@@ -26,6 +26,8 @@ from livestage.storage.headers import HeaderFormat
 BACKUP_FORMAT_VERSION = 1
 INDEX_DIRECTORY, LOG_DIRECTORY, QUEUE_DIRECTORY, SNAPSHOT_DIRECTORY = "backups", "log", "queue", "snapshots"
 _INDEX_PATH = re.compile(rf"{INDEX_DIRECTORY}/([0-9]{{12}})-[0-9a-f]{{16}}\.backup")
+_STAGED_SUFFIX = ".staged"
+_STAGED_INDEX_PATH = re.compile(rf"{_INDEX_PATH.pattern}{re.escape(_STAGED_SUFFIX)}(\.tmp)?")
 DATA_PATH = re.compile(r"\w+/[0-9]{12}-[0-9]{12}-[0-9a-f]{32}\.(entries|batch|safetensors)(\.tmp)?")
 _SUFFIXES = {LOG_DIRECTORY: "entries", QUEUE_DIRECTORY: "batch", SNAPSHOT_DIRECTORY: "safetensors"}
 DATA_DIRECTORIES = tuple(_SUFFIXES)
@@ -43,6 +45,12 @@ class StoredFile(Struct, frozen=True, array_like=True):
     def path(self) -> str:
         name = f"{self.first_step:012d}-{self.last_step:012d}-{self.digest.hex()}"
         return f"{self.directory}/{name}.{_SUFFIXES[self.directory]}"
+
+
+def continues_history(values: dict[str, bytes], earlier_values: dict[str, bytes]) -> bool:
+    """Both are the contents of a metadata store."""
+    lineage, earlier = schema.decode_lineage(values), schema.decode_lineage(earlier_values)
+    return lineage.witness_key == earlier.witness_key and lineage.contains(earlier.position, values)
 
 
 class Backup(Struct, frozen=True, kw_only=True):
@@ -71,9 +79,7 @@ class Backup(Struct, frozen=True, kw_only=True):
 
     def is_continued_by(self, values: dict[str, bytes]) -> bool:
         """Return whether the history of the metadata store `values` has this backup's."""
-        lineage = schema.decode_lineage(values)
-        has_same_key = lineage.witness_key == schema.decode_lineage(self.values).witness_key
-        return has_same_key and lineage.contains(self.record.position, values)
+        return continues_history(values, self.values)
 
     def list_files(self) -> list[StoredFile]:
         snapshots = filter(None, (self.snapshot, self.base_snapshot))
@@ -114,11 +120,16 @@ def write_index(location: BackupLocation, backup: Backup) -> str:
         f"{INDEX_DIRECTORY}/{backup.number:012d}-{secrets.token_hex(8)}.backup",
         _FORMAT.encode(backup),
     )
-    location.write_file(path, io.BytesIO(data))
-    if b"".join(location.read_blocks(path)) != data:
-        location.delete_file(path)
-        raise CorruptDataError(f"{location.url}/{path} differs from what was written")
+    location.write_file(staged_path := path + _STAGED_SUFFIX, io.BytesIO(data))
+    if b"".join(location.read_blocks(staged_path)) != data:
+        raise CorruptDataError(f"{location.url}/{staged_path} differs from what was written")
+    location.rename_file(staged_path, path)
     return path
+
+
+def list_staged_indexes(location: BackupLocation) -> list[str]:
+    """Return the files that interrupted calls of `write_index` have left."""
+    return [path for path in location.list_files(INDEX_DIRECTORY) if _STAGED_INDEX_PATH.fullmatch(path)]
 
 
 def read_backup(location: BackupLocation, number: int | None) -> Backup:
@@ -128,7 +139,12 @@ def read_backup(location: BackupLocation, number: int | None) -> Backup:
     if not paths:
         found = f"the backups {sorted(set(indexes.values()))[-20:]}" if indexes else "no backup"
         raise InvalidInputError(f"URL = {location.url!r} has {found}")
-    return read_index(location, paths[-1])
+    try:
+        return read_index(location, paths[-1])
+    except CorruptDataError:
+        if paths[-1] in list_indexes(location):
+            raise
+    return read_backup(location, number)  # A later backup has deleted it meanwhile.
 
 
 def compute_file_digest(file: BinaryIO) -> bytes:

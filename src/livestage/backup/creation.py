@@ -15,7 +15,7 @@ from livestage.backup.catalog import Backup, StoredFile
 from livestage.backup.locations import BackupLocation
 from livestage.client import Client, ConflictError, UnavailableError, log_transfer
 from livestage.client.export import export_snapshot
-from livestage.client.replay_inputs import download_snapshot, list_usable_snapshots
+from livestage.client.replay_inputs import download_snapshot, find_space_problem, list_usable_snapshots
 from livestage.coordinator import schema
 from livestage.coordinator.snapshots.policy import compute_interval
 from livestage.protocol.backups import BackupRecord
@@ -43,8 +43,12 @@ class BackupResult(NamedTuple):
     warnings: list[str]
 
 
+class IncompleteBackupError(LivestageError):
+    """The backup has the log and the queue, but no current snapshot, so the job does not count it."""
+
+
 class _OutdatedError(UnavailableError):
-    """A trim, a rollback or a restore has made an input of this attempt unusable."""
+    """A trim, a rollback, an update or a restore has made an input of this attempt unusable."""
 
 
 def create_backup(
@@ -70,8 +74,15 @@ def create_backup(
                     raise
                 if attempt == MAX_ATTEMPT_COUNT:
                     raise UnavailableError(
-                        f"trims, rollbacks or restores interrupted {attempt} attempts: {error}"
+                        f"trims, rollbacks, updates or restores interrupted {attempt} attempts: {error}"
                     ) from error
+        if writer.snapshot_problem is not None:
+            origin_step = 0 if backup.snapshot is None else backup.snapshot.last_step
+            raise IncompleteBackupError(
+                f"{backup.describe()}, but does not count, since it has no current snapshot: "
+                f"{writer.snapshot_problem}. Its restore would replay from step {origin_step}, with the code "
+                "of every revision since"
+            )
         client.record_backup(backup.record)
         writer.delete_expired_files(backup, keep_count)
     return BackupResult(backup, writer.written_bytes, writer.warnings)
@@ -83,12 +94,15 @@ class _BackupWriter:
     ) -> None:
         self.written_bytes = 0
         self.warnings: list[str] = []
+        self.snapshot_problem: str | None = None
+        """Why a snapshot that is due was not stored."""
         self._client = client
         self._location = location
         self._work_path = work_directory / "file"
         self._on_progress = on_progress
         self._manifest = client.get_manifest()
         self._indexes = catalog.list_indexes(location)
+        self._staged_indexes = catalog.list_staged_indexes(location)
         self._sizes = {
             path: size
             for name in catalog.DATA_DIRECTORIES
@@ -103,15 +117,20 @@ class _BackupWriter:
         client, previous = self._client, self._read_previous()
         if previous is not None:
             self._scrub_files(previous)
-        self._check_history(previous, client.get_store_state().values)
+        self._check_history(previous, first_values := client.get_store_state().values)
         log = client.get_log_info()
         base_snapshot = None if log.base_step is None else self._store_base(previous, log.base_step)
-        snapshot = self._choose_snapshot(previous, client.get_status(), log.first_step) or base_snapshot
+        snapshot = self._choose_snapshot(previous, base_snapshot, client.get_status(), log.first_step)
         stored = client.get_store_state()
         self._check_history(previous, stored.values)
+        if not catalog.continues_history(stored.values, first_values):
+            raise _OutdatedError("the job no longer has the history of the snapshot")
         state = schema.StoredState.decode(stored.values)
         if snapshot and find_discarding_rollback(snapshot.last_step, state.progress.rollbacks):
             raise _OutdatedError(f"a rollback discarded the snapshot of step {snapshot.last_step}")
+        is_current = snapshot and self._has_same_revision(snapshot.last_step, state.head)
+        if state.head and not is_current and self.snapshot_problem is None:
+            raise _OutdatedError(f"the snapshot does not have the revision of step {state.head}")
         if log.first_step > 1 and base_snapshot is None:
             raise _OutdatedError(f"the log starts at step {log.first_step}, but has no base snapshot")
         queue = tuple(self._store_batch(state.batches[step]) for step in sorted(state.batches))
@@ -155,6 +174,8 @@ class _BackupWriter:
 
     def delete_expired_files(self, backup: Backup, keep_count: int) -> None:
         """Only a later backup that has their steps makes log parts obsolete."""
+        for path in self._staged_indexes:
+            self._location.delete_file(path)
         paths = list(self._indexes)
         expired_count = max(0, len(paths) + 1 - keep_count)
         needed, obsolete = {file.path for file in backup.list_files()}, set[str]()
@@ -259,10 +280,10 @@ class _BackupWriter:
         return self._store_work_file(catalog.SNAPSHOT_DIRECTORY, 0, 0)
 
     def _choose_snapshot(
-        self, previous: Backup | None, status: ClusterStatus, first_step: int
+        self, previous: Backup | None, base: StoredFile | None, status: ClusterStatus, first_step: int
     ) -> StoredFile | None:
-        """Keep the previous one until an automatic snapshot would be due. A lost stage allows no export."""
-        client, kept = self._client, None if previous is None else previous.snapshot
+        """Keep the previous one until an automatic snapshot would be due."""
+        kept = None if previous is None else previous.snapshot
         if kept is not None:
             is_replayable = find_discarding_rollback(kept.last_step, status.rollbacks) is None
             kept = (
@@ -272,32 +293,53 @@ class _BackupWriter:
             )
         if status.head == 0 or (kept is not None and not self._is_snapshot_due(kept.last_step, status)):
             return kept
-        if all(stage.holders for stage in status.stages):
+        kept = max(filter(None, (kept, base)), key=lambda file: file.last_step, default=None)
+        self._work_path.unlink(missing_ok=True)
+        if (
+            problem := find_space_problem(self._work_path.parent, self._client.get_current_manifest())
+        ) is None:
             try:
-                step = export_snapshot(
-                    client,
-                    self._work_path,
-                    full_state=True,
-                    is_private=True,
-                    on_progress=lambda *progress: self._on_progress("Exporting", *progress),
-                )
+                step = self._export_snapshot(status)
             except InvalidInputError:
                 raise
             except LivestageError as error:
-                self.warnings.append(f"a restore will replay from an earlier snapshot: {error}")
+                problem, kept = str(error), self._copy_snapshot(kept, status)
             else:
                 return self._store_snapshot(step)
-        for item in list_usable_snapshots(status, client.get_log_info(), status.head):
+        if kept is None or self._is_snapshot_due(kept.last_step, status):
+            self.snapshot_problem = problem
+        else:
+            self.warnings.append(f"a restore will replay from step {kept.last_step}: {problem}")
+        return kept
+
+    def _export_snapshot(self, status: ClusterStatus) -> int:
+        if not all(stage.holders for stage in status.stages):
+            raise UnavailableError("a stage has no holder")
+        return export_snapshot(
+            self._client,
+            self._work_path,
+            full_state=True,
+            is_private=True,
+            on_progress=lambda *progress: self._on_progress("Exporting", *progress),
+        )
+
+    def _copy_snapshot(self, kept: StoredFile | None, status: ClusterStatus) -> StoredFile | None:
+        """Store the newest intact snapshot of a coordinator, unless `kept` is as new."""
+        for item in list_usable_snapshots(status, self._client.get_log_info(), status.head):
             if kept is None or kept.last_step < item.step:
                 try:
-                    download_snapshot(client, item, self._work_path)
+                    download_snapshot(self._client, item, self._work_path)
                 except LivestageError:
                     continue
                 return self._store_snapshot(item.step)
         return kept
 
+    def _has_same_revision(self, first_step: int, last_step: int) -> bool:
+        first, last = (self._read_record(step).spec.full_plan.revision for step in (first_step, last_step))
+        return first == last
+
     def _is_snapshot_due(self, step: int, status: ClusterStatus) -> bool:
-        if step < status.revision_step <= status.head:
+        if not self._has_same_revision(step, status.head):
             return True
         interval_steps, interval_s = compute_interval(self._client.get_current_manifest())
         if status.head - step < interval_steps:

@@ -35,7 +35,10 @@ class BackupLocation(Protocol):
         """Yield the stored bytes, and not cached ones."""
 
     def write_file(self, path: str, source: BinaryIO) -> None:
-        """Store the rest of `source` durably."""
+        """Store the rest of `source` durably. After an error or an interrupt, `path` can have a prefix."""
+
+    def rename_file(self, path: str, new_path: str) -> None:
+        """`new_path` gets the whole contents of a small file, or none."""
 
     def delete_file(self, path: str) -> None: ...
 
@@ -83,6 +86,9 @@ class DirectoryLocation:
         finally:
             file_system.delete(temporary_path)
 
+    def rename_file(self, path: str, new_path: str) -> None:
+        publish_file(LocalFileSystem(self._directory), path, new_path)
+
     def delete_file(self, path: str) -> None:
         file_system = LocalFileSystem(self._directory)
         file_system.delete(path)
@@ -112,9 +118,14 @@ class BucketLocation:
                 yield block
 
     def write_file(self, path: str, source: BinaryIO) -> None:
+        """pyarrow cannot abort an upload: closing the stream publishes what it has received."""
         key = f"{self._prefix}/{path}"
         with self._convert_errors(path), self._file_system.open_output_stream(key, None) as stream:
             shutil.copyfileobj(source, stream, BLOCK_BYTES)
+
+    def rename_file(self, path: str, new_path: str) -> None:
+        with self._convert_errors(path):
+            self._file_system.move(f"{self._prefix}/{path}", f"{self._prefix}/{new_path}")
 
     def delete_file(self, path: str) -> None:
         with contextlib.suppress(FileNotFoundError), self._convert_errors(path):

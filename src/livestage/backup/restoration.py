@@ -25,7 +25,7 @@ from livestage.coordinator.consensus.lineage import AbandonedTerm
 from livestage.coordinator.snapshots.directory import SNAPSHOT_DIRECTORY
 from livestage.protocol.backups import RestoreReport, RestoreRequest
 from livestage.protocol.coordinator_set import CoordinatorSet
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.manifest_file import CopyRecord, encode_manifest
 from livestage.protocol.messages import Role
 from livestage.protocol.text import format_names
@@ -88,25 +88,60 @@ def restore_backup(
 
 
 def extract_log(
-    location: BackupLocation, backup: Backup, output_directory: Path, on_progress: ProgressCallback
+    location: BackupLocation,
+    backup: Backup,
+    output_directory: Path,
+    on_progress: ProgressCallback,
+    number: int | None = None,
+) -> tuple[Backup, int]:
+    """Write the last run of consecutive steps as a log directory. Return the backup, and the first step.
+
+    Later backups can delete `backup` and its parts of a segment meanwhile. Unless `number` has selected it,
+    the extraction then continues with the newest one.
+    """
+    written: dict[str, list[StoredFile]] = {}
+    with log_transfer.create_log_directory(output_directory) as directory:
+        while True:
+            try:
+                first_step = _download_log(location, backup, directory, written, on_progress)
+                break
+            except CorruptDataError:
+                if backup.number in catalog.list_indexes(location).values():
+                    raise
+            backup = catalog.read_backup(location, number)
+        if first_step > 1:
+            (directory / log_format.TRIM_FILE).write_bytes(_encode_trim_marker(first_step))
+        manifest_data = encode_manifest(backup.manifest, CopyRecord(backup.record.step))
+        (directory / log_format.MANIFEST_FILE).write_bytes(manifest_data)
+        sync_paths([*directory.iterdir(), directory])
+    return backup, first_step
+
+
+def _download_log(
+    location: BackupLocation,
+    backup: Backup,
+    directory: Path,
+    written: dict[str, list[StoredFile]],
+    on_progress: ProgressCallback,
 ) -> int:
-    """Write the backup's last run of consecutive steps as a log directory, and return its first step."""
+    """Give `directory` the segments and the origin of `backup`. `written` has the sources of its files."""
     first_step = backup.record.step + 1
     for part in reversed(backup.log_parts):
         if part.last_step + 1 == first_step:
             first_step = part.first_step
-    with log_transfer.create_log_directory(output_directory) as directory:
-        for start, parts in catalog.group_segments(backup.log_parts, first_step).items():
-            catalog.download_files(location, parts, directory / log_format.get_segment_path("", start))
-            on_progress("Copying the log", parts[-1].last_step, backup.record.step)
-        if first_step > 1:
-            (directory / log_format.TRIM_FILE).write_bytes(_encode_trim_marker(first_step))
-        for origin in backup.origins[-1:]:
-            name = log_format.BASE_SNAPSHOT_FILE if origin.last_step else INITIAL_SNAPSHOT_FILE
-            catalog.download_files(location, [origin], directory / name)
-        manifest_data = encode_manifest(backup.manifest, CopyRecord(backup.record.step))
-        (directory / log_format.MANIFEST_FILE).write_bytes(manifest_data)
-        sync_paths([*directory.iterdir(), directory])
+    segments = catalog.group_segments(backup.log_parts, first_step)
+    # The last segment comes first, since later backups replace its parts.
+    sources = {log_format.get_segment_path("", start): segments[start] for start in reversed(segments)}
+    for origin in backup.origins[-1:]:
+        sources[log_format.BASE_SNAPSHOT_FILE if origin.last_step else INITIAL_SNAPSHOT_FILE] = [origin]
+    for path in directory.iterdir():
+        if path.name not in sources:
+            path.unlink()
+    for index, (name, files) in enumerate(sources.items(), 1):
+        if [file.path for file in written.pop(name, ())] != [file.path for file in files]:
+            catalog.download_files(location, files, directory / name)
+        written[name] = files
+        on_progress("Copying the log", index, len(sources))
     return first_step
 
 

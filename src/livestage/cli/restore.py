@@ -38,7 +38,9 @@ def restore_job(
             print(f"At {location.url}, {backup.describe()}.", flush=True)
         with show_phases() as show_progress:
             if log_directory is not None:
-                first_step = restoration.extract_log(location, backup, log_directory, show_progress)
+                backup, first_step = restoration.extract_log(
+                    location, backup, log_directory, show_progress, number
+                )
                 outcome = f"Wrote steps {first_step} to {backup.record.step} to {log_directory}."
             else:
                 with create_client(config) as client:

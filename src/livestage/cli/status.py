@@ -187,7 +187,12 @@ def _describe_storage(status: ClusterStatus) -> Iterator[tuple[str, str]]:
     yield "Snapshots", text + (", with earlier code" if newest_step < status.revision_step else "")
     if status.backup_time is not None:
         age = format_duration(max(0.0, status.unix_time - status.backup_time))
-        yield "Backup", f"step {status.backup_step}, {age} ago"
+        need = (
+            "; a restore replays with earlier code"
+            if (status.backup_step or 0) < status.revision_step
+            else ""
+        )
+        yield "Backup", f"step {status.backup_step}, {age} ago{need}"
     forecasts = [
         (item.storage.time_to_full_s, item.name, item.storage.free_bytes or 0)
         for item in live

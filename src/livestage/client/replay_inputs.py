@@ -47,6 +47,16 @@ def list_usable_snapshots(status: ClusterStatus, log: LogInfo, last_step: int) -
     ]
 
 
+def find_space_problem(temporary_directory: Path, manifest: JobManifest) -> str | None:
+    """Return why a snapshot does not fit in `temporary_directory`, whose parent is the work directory."""
+    if (free_bytes := shutil.disk_usage(temporary_directory).free) >= manifest.state_bytes:
+        return None
+    return (
+        f"work_directory = {str(temporary_directory.parent)!r}: {format_size(free_bytes)} are free, but "
+        f"the snapshot needs {format_size(manifest.state_bytes)}"
+    )
+
+
 def download_replay_inputs(
     client: ApiClient,
     log_directory: Path,
@@ -67,11 +77,8 @@ def download_replay_inputs(
             )
     else:
         locations = list_usable_snapshots(status, log, last_step)
-        if locations and (free_bytes := shutil.disk_usage(log_directory).free) < manifest.state_bytes:
-            raise InvalidInputError(
-                f"work_directory = {str(log_directory.parent)!r}: {format_size(free_bytes)} are free, but "
-                f"the snapshot needs {format_size(manifest.state_bytes)}"
-            )
+        if locations and (problem := find_space_problem(log_directory, client.get_current_manifest())):
+            raise InvalidInputError(problem)
         for location in locations:
             on_progress(f"Downloading the snapshot of step {location.step}", 0, 1)
             try:
