@@ -318,10 +318,7 @@ def _convert_to_fraction(name: str, value: Any, weight: float) -> tuple[float, f
 
 
 def compute_forecast_metrics(output: Any, batch: Mapping[str, torch.Tensor]) -> Metrics:
-    """It is no method of the forecaster, because the fingerprints of existing jobs cover that source.
-
-    The targets are relative to the last value of the history, so the naive forecast is 0.
-    """
+    """The targets are relative to the last value of the history, so the naive forecast is 0."""
     is_observed = batch["is_observed"]
     errors = {"mae": output - batch["target"], "last_value_mae": batch["target"]}
     return {name: (error[is_observed].abs().sum(), is_observed.sum()) for name, error in errors.items()}

@@ -17,6 +17,20 @@ MODEL_CODE_PROBE = "model_code"
 """The key of the code digest in a manifest's fingerprint."""
 _UNLISTED_PACKAGES = frozenset({"torch", "livestage", "__main__", *sys.stdlib_module_names})
 """The fingerprint covers these with probes of its own."""
+_BUILT_IN_FILE_DIGESTS = {
+    f"livestage.forecasting.{name}": bytes.fromhex(digest)
+    for name, digest in {
+        "layers": "8614d5df994a97c6492df394a4cf2f800d473b3d9fa3f27ed95e09119d01893d",
+        "losses": "752c7687e41a9f4398a0efd4dcdacd605020a84aff6f416531e6cb2fbbfc4a48",
+        "model": "80b855fe38ed8021472f4c55c60149766f1426fbaaf4198e34ca89b4ed4c0823",
+        "options": "c53a92d558e4b7121161ee7a68d5c182ada8a8af652653ae90fef28ea82d0679",
+        "planning_model": "c517bca5833a64672352905d740ba772bcf1418578859d0e70d763be2fc4f0bf",
+    }.items()
+}
+"""The released digests of the built-in model's files, which the fingerprints of jobs contain.
+
+An edit of these files must keep the bits of every released job. The logs in tests/fixtures check that.
+"""
 
 
 def list_source_modules(model_class: type[PipelineModel]) -> list[str]:
@@ -60,7 +74,8 @@ def _list_files(name: str) -> Iterator[tuple[Path, Path]]:
 
 def _hash_files(names: Iterable[str]) -> str:
     digests = [
-        f"{name}/{relative_path}:".encode() + compute_secure_digest(path.read_bytes())
+        f"{name}/{relative_path}:".encode()
+        + (_BUILT_IN_FILE_DIGESTS.get(name) or compute_secure_digest(path.read_bytes()))
         for name in names
         for path, relative_path in _list_files(name)
     ]
@@ -98,12 +113,16 @@ def _list_imports(name: str) -> Iterator[str]:
 def find_libraries(model_class: type[PipelineModel], used_modules: Iterable[str]) -> list[str]:
     """Return the packages of `used_modules`, and the loaded ones that the model's files import.
 
-    The imports of a library without a version, such as a file beside the model, count too.
+    The imports of a library without a version, such as a file beside the model, count too. A class that
+    inherits the built-in model's `source_modules` is not in the code digest, so its own package is a library.
     """
     sources = [name for name in list_source_modules(model_class) if _is_listed(name)]
     own_packages = {_find_top_level_package(name) for name in (model_class.__module__, *sources)}
     pending = [*used_modules, *(imported for name in sources for imported in _list_imports(name))]
     libraries: set[str] = set()
+    if not sources:
+        libraries = set(filter(_is_listed, own_packages))
+        pending += (imported for name in libraries for imported in _list_imports(name))
     while pending:
         name = _find_top_level_package(pending.pop())
         is_loaded = getattr(sys.modules.get(name), "__file__", None) is not None

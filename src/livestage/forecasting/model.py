@@ -1,4 +1,7 @@
-"""The built-in traffic forecaster: a patch transformer on windows of one series at a time."""
+"""The built-in traffic forecaster: a patch transformer on windows of one series at a time.
+
+An edit of its `source_modules` does not change its code digest, so it must keep the bits of released jobs.
+"""
 
 from collections.abc import Mapping
 from functools import partial

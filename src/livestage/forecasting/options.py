@@ -24,7 +24,7 @@ class ForecasterOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     log_scale: bool = False
     """Forecast log(1 + value). On hourly bytes per address, the error is then 26% below the naive forecasts'.
 
-    Off because the forecast is then not in the data's unit. Turn it on for traffic with heavy spikes.
+    Off because the loss then weighs quiet and busy hours alike. Turn it on for traffic with heavy spikes.
     """
 
     block_count: Size = 4

@@ -1,7 +1,4 @@
-"""The built-in forecaster of a job whose options have a key of `Planning`.
-
-It is a class of its own because the fingerprints of released jobs cover the source of `TrafficForecaster`.
-"""
+"""The built-in forecaster of a job whose options have a key of `Planning`."""
 
 import math
 from collections.abc import Mapping
