@@ -87,8 +87,12 @@ class Holder:
         return (bytes(activation) or self._batch) + b" %d@%s" % (self.stage, self._weights)
 
     def submit(self, lane, function, handle_result, handle_error):
-        result = function()
-        self.fleet.loop.call_later(self.pass_s if result else PASS_S, handle_result, result)
+        try:
+            result = function()
+        except ModelError as error:
+            self.fleet.loop.call_later(self.pass_s, handle_error, error)
+        else:
+            self.fleet.loop.call_later(self.pass_s if result else PASS_S, handle_result, result)
 
     def handle_message(self, sender, message):
         if isinstance(message, PinRelease):
@@ -254,6 +258,30 @@ def test_exception_on_a_quorum_fails_the_call(monkeypatch, holder_count, quorum_
         raise_on_batch(fleet.holders[name], 7)
     with pytest.raises(ExceptionGroup) as group:
         fleet.run_batches(30)
+    assert group.group_contains(InvalidInputError, match="stage 1 .* IndexError")
+
+
+@pytest.mark.parametrize("method", ["prepare", "load"])
+def test_exception_in_the_build_or_load_of_one_holder_ends_only_the_attempt(monkeypatch, method):
+    fleet = Fleet(monkeypatch, holder_count=2, quorum_size=2)
+    setattr(fleet.holders["1-0"], method, mock.Mock(side_effect=ModelError("MemoryError")))
+    with pytest.raises(ExceptionGroup) as group:
+        fleet.run_batches(3)
+    assert group.group_contains(AttemptError, match="1-0 failed: MemoryError")
+    assert not group.group_contains(InvalidInputError)
+
+
+@pytest.mark.parametrize("method", ["prepare", "load"])
+@pytest.mark.parametrize(("holder_count", "quorum_size"), [(1, 1), (2, 2), (3, 2)])
+def test_exception_in_the_build_or_load_of_a_quorum_fails_the_call(
+    monkeypatch, method, holder_count, quorum_size
+):
+    fleet = Fleet(monkeypatch, holder_count=holder_count, quorum_size=quorum_size)
+    for index, name in enumerate(fleet.names[1]):
+        fleet.holders[name].pass_s = 1 + 2 * index
+        setattr(fleet.holders[name], method, mock.Mock(side_effect=ModelError("IndexError")))
+    with pytest.raises(ExceptionGroup) as group:
+        fleet.run_batches(3)
     assert group.group_contains(InvalidInputError, match="stage 1 .* IndexError")
 
 

@@ -1,6 +1,7 @@
 """Runs all stages of a job in one process, as workers would."""
 
 import safetensors.torch
+from msgspec.structs import replace
 
 from livestage.compute.delay.executor import DelayedExecutor
 from livestage.compute.executor import TorchStageExecutor
@@ -31,6 +32,7 @@ class LocalPipeline:
     """Gives small models several slices for each shard."""
     layouts = ((),)
     """The steps have these shard sizes in turn."""
+    keeps_revision = True
 
     def __init__(self, job, loss_mode=LossMode.WHOLE_BATCH, min_microbatch_rows=1):
         self.min_microbatch_rows = min_microbatch_rows
@@ -49,6 +51,8 @@ class LocalPipeline:
             layout = self.layouts[self.step % len(self.layouts)]
             limits = self.planned_state_bytes, self.min_microbatch_rows, layout
             plan = create_plan(self.job, row_count, self.job.microbatch_count, self.loss_mode, *limits)
+        if self.job.update_delay:
+            plan = replace(plan, keeps_revision=self.keeps_revision)
         return StepSpec(self.step + 1, digest, row_count, plan, learning_rate_scale)
 
     def run_passes(self, spec, batch):

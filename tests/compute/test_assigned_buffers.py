@@ -30,10 +30,10 @@ def test_state_outside_persistent_buffers_is_refused(tmp_path, job, message):
         assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the attribute gets a copy of the tensor")
 def test_attribute_keeps_the_tensor_of_a_reassigned_buffer(tmp_path):
     job = create_job(module_class="WithFirst", layer="ReassignedPersistentFrequency")
-    assert_equals_unsplit(start_pipeline(job), BATCHES, tmp_path)
+    assert_equals_unsplit(pipeline := start_pipeline(job), BATCHES, tmp_path)
+    assert_restarts_keep_the_bits(pipeline.job, BATCHES, tmp_path)
 
 
 @pytest.mark.parametrize("is_full_state", [False, True])

@@ -81,6 +81,7 @@ def test_training_equals_plain_pytorch(options):
 
 def test_update_drops_predictions_and_rollback_restores_them():
     pipeline, plain = create_runs(create_delayed_job())
+    pipeline.keeps_revision = False  # As in 39ddf362's steps, so that every image has current sections.
     compare_steps(pipeline, plain, range(4))
     update_pipeline(pipeline)
     plain.drop_predictions()

@@ -37,12 +37,14 @@ def test_trial_refuses_a_missing_optimizer_tensor_and_leaves_no_trace(monkeypatc
         run_step(executor, 1, None)
         installations.select_revisions(None, Proposal(1, revision), retains_earlier=True)
         installations.start_standby(revision, 0)
+        if "maximum" in keys:  # The trial must not use this newer standby, whose model fits.
+            installations.start_standby(None, 0)
         image = executor.capture()
         if "maximum" in keys:
             with pytest.raises(ModelError, match="the optimizer needs 'maximum'"):
-                installations.load_standby(image)
+                installations.load_standby(revision, 0, image)
             return
-        installations.load_standby(image)
+        installations.load_standby(revision, 0, image)
         digest = run_step(executor, 2, revision)
         executor.interrupt()
         executor.load(image)

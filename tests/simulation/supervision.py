@@ -96,5 +96,5 @@ class SimulatedInstallations:
     def start_standby(self, revision: Revision, stage: int) -> None:
         pass
 
-    def load_standby(self, image: StateImage) -> None:
+    def load_standby(self, revision: Revision, stage: int, image: StateImage) -> None:
         pass

@@ -115,7 +115,7 @@ def test_stale_disk_is_no_trial_of_its_stage() -> None:
 def test_learner_repeats_its_trial_once_it_has_a_state(monkeypatch: pytest.MonkeyPatch) -> None:
     """Every worker restarts, and finishes its first trial before it has read its checkpoint."""
 
-    def load_standby(installations: SimulatedInstallations, image: object) -> None:
+    def load_standby(installations: SimulatedInstallations, *arguments: object) -> None:
         raise LivestageError("the stored state does not fit")
 
     monkeypatch.setattr(SimulatedInstallations, "load_standby", load_standby)

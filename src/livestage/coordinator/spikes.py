@@ -10,7 +10,10 @@ from livestage.protocol.records import Reduction
 
 REPORTED_SPIKE_FACTOR = 10.0
 """For a job without `spike_factor`."""
-MIN_SAMPLE_COUNT = 10
+FIRST_LIMITED_STEP = 12
+"""Of the steps that train after the baseline's start. Its plan is fixed `pipeline_depth` commits earlier."""
+MIN_SAMPLE_COUNT = 9
+"""With the largest `pipeline_depth`."""
 MAX_SAMPLE_COUNT = 20
 
 
@@ -23,19 +26,24 @@ class SpikeBaseline(Struct, frozen=True, array_like=True):
     first_samples: tuple[tuple[float, float], ...] = ()
     """Each loss and norm, until there is a limit."""
 
+    @property
+    def _is_complete(self) -> bool:
+        """The baseline of an earlier release can lack its `first_samples`."""
+        return self.sample_count >= MIN_SAMPLE_COUNT and not self.first_samples
+
     def get_limit(self, factor: float | None) -> Reduction | None:
-        if factor is None or self.sample_count < MIN_SAMPLE_COUNT or not (self.loss and self.norm):
+        if factor is None or not (self._is_complete and self.loss and self.norm):
             return None
         norm = factor * self.norm
         return Reduction(factor * self.loss, norm * norm)
 
-    def add_sample(self, total: Reduction, factor: float) -> "SpikeBaseline":
+    def add_sample(self, total: Reduction, factor: float, pipeline_depth: int) -> "SpikeBaseline":
         """A spike counts only up to the limit, so it hides no further one, and a lasting rise is accepted."""
         limit = self.get_limit(factor) or Reduction(math.inf, math.inf)
         loss, norm = min(abs(total.loss), limit.loss), math.sqrt(min(total.squared_norm, limit.squared_norm))
         count = min(self.sample_count + 1, MAX_SAMPLE_COUNT)
-        samples = (*self.first_samples, (loss, norm))
-        if count == MIN_SAMPLE_COUNT:
+        samples = () if self._is_complete else (*self.first_samples, (loss, norm))
+        if samples and count + pipeline_depth >= FIRST_LIMITED_STEP:
             losses, norms = zip(*samples, strict=True)
             return SpikeBaseline(
                 count, _compute_limited_mean(losses, factor), _compute_limited_mean(norms, factor)
@@ -44,7 +52,7 @@ class SpikeBaseline(Struct, frozen=True, array_like=True):
             count,
             self.loss + (loss - self.loss) / count,
             self.norm + (norm - self.norm) / count,
-            samples if count < MIN_SAMPLE_COUNT else (),
+            samples,
         )
 
 

@@ -47,7 +47,7 @@ class TemplateInstallations:
             # A local cluster's worker has inherited the initial model's imports.
             self._start_template(revision, should_fork=revision is None)
         self._standbys: dict[tuple[Revision | None, int], ExecutorProcess] = {}
-        """By revision and stage, the newest last."""
+        """By revision and stage."""
         self._is_trial_running = False
 
     def set_core_count(self, core_count: int) -> None:
@@ -90,11 +90,12 @@ class TemplateInstallations:
         process.call_method("prepare")
         return process
 
-    def load_standby(self, image: StateImage) -> None:
+    def load_standby(self, revision: Revision, stage: int, image: StateImage) -> None:
+        key = revision, stage
         with self._lock:
-            newest, self._is_trial_running = list(self._standbys.items())[-1:], True
+            process, self._is_trial_running = self._standbys.get(key), True
         try:
-            for key, process in newest:
+            if process is not None:  # Otherwise it has taken over, or the worker has left the stage.
                 self._try_image(process, key, image)
         finally:
             self._is_trial_running = False

@@ -73,8 +73,8 @@ class Installations(Protocol):
     def start_standby(self, revision: Revision, stage: int) -> None:
         """Build `stage` in a second executor, which takes over at the first step of `revision`."""
 
-    def load_standby(self, image: StateImage) -> None:
-        """Raise `ModelError` if the newest standby cannot continue from `image`."""
+    def load_standby(self, revision: Revision, stage: int, image: StateImage) -> None:
+        """Raise `ModelError` if that standby cannot continue from `image`."""
 
     def create_inference_executor(
         self, revision: Revision | None, stage: int, options: InferenceOptions

@@ -131,6 +131,11 @@ class StepPlan(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     """The microbatches of each shard, if the leader has chosen them. Otherwise they are divided evenly."""
     is_split: bool = msgspec.field(default=False, name="split")
     """The step converts its parent version into the stages of `revision`, and is otherwise skipped."""
+    keeps_revision: bool = msgspec.field(default=False, name="keeps")
+    """Set in a revised job with `update_delay`: without an update, the step keeps another revision's image.
+
+    Release 39ddf362 rewrote that image as one of `revision`.
+    """
 
 
 class StepSpec(Struct, frozen=True, array_like=True):

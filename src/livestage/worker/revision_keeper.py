@@ -49,7 +49,7 @@ class _LoadStandby(InstallationTask):
     image: StateImage
 
     def run(self, installations: Installations) -> None:
-        installations.load_standby(self.image)
+        installations.load_standby(self.proposal.revision, self.stage, self.image)
 
 
 class RevisionKeeper:

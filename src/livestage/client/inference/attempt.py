@@ -106,7 +106,8 @@ class Attempt:
                 calls.remove(call)
                 if isinstance(error := call.result.result(), LivestageError):
                     call.session.close(error)
-                call.session.is_open = True
+                else:
+                    call.session.is_open = True
             if not self._list_stages_without_quorum(lambda session: session.is_open):
                 deadline = min(deadline, now + max(TIMEOUTS.demotion_s, now - start_time))
         for call in calls:

@@ -50,12 +50,20 @@ class Stage:
         return self.count_servers(sessions) >= self.quorum_size
 
     def list_live_sessions(self) -> list[Session]:
-        """Raise the cause if they are no quorum."""
+        """Raise the cause if they are no quorum.
+
+        An exception in the build or the load counts as the model's only once a quorum has raised one. So the
+        live sessions first complete that call too.
+        """
         if self.is_quorum(sessions := [session for session in self.sessions if session.error is None]):
             return sessions
         errors = [session.error for session in self.sessions if session.error is not None]
+        raised = [session for session in self.sessions if isinstance(session.error, InvalidInputError)]
+        is_confirmed = self.is_quorum(raised)
+        if not is_confirmed and any(item.phase <= other.phase for item in sessions for other in raised):
+            return sessions
         for error in errors:
-            if not isinstance(error, AttemptError):
+            if is_confirmed if isinstance(error, InvalidInputError) else not isinstance(error, AttemptError):
                 raise error
         is_busy = any(isinstance(error, BusyError) for error in errors)
         raise (BusyError if is_busy else AttemptError)("; ".join(map(str, errors)))

@@ -67,6 +67,11 @@ class Session:
         self._close_id: int | None = None
         self._open_request: InferenceRequest | None = None
 
+    @property
+    def phase(self) -> int:
+        """The number of its `OPEN` and `LOAD` calls that have succeeded."""
+        return self.is_open + self.is_loaded
+
     def start_call(
         self, call: InferenceCall, payload: Buffer = b"", input_timeout_s: float = 0.0, **fields: Any
     ) -> Call:

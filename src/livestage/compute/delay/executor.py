@@ -8,6 +8,7 @@ from livestage.compute.delay.limits import check_stage
 from livestage.compute.delay.shard_executor import ShardExecutor
 from livestage.compute.delay.state import DelayedStageState
 from livestage.compute.executor import TorchStageExecutor
+from livestage.compute.state.image_values import read_image_revision
 from livestage.compute.step.dense_block import is_built_in_forecaster
 from livestage.compute.step.gradient_slices import GradientSlices
 from livestage.protocol.digests import Buffer
@@ -162,6 +163,14 @@ class DelayedExecutor(TorchStageExecutor):
 
     def _has_finished_shards(self) -> bool:
         return not self._steps[0].shards
+
+    def _apply_update(self, total: Reduction) -> None:
+        spec, state = self.passes.spec, self._state
+        super()._apply_update(total)
+        if spec.has_update(total):
+            return
+        if not spec.full_plan.keeps_revision or read_image_revision(state.image) == self._revision.number:
+            state.skip_prediction()
 
     def apply(self, total: Reduction) -> bytes:
         self._close_shards(self._get_older_step())

@@ -3,6 +3,7 @@
 Step n copies the parent's section `following` to `next`, and writes a new `following`: the updated weights
 after a second optimizer step with the same gradient, or the unchanged weights if the step has no update.
 Version 0 and another revision's image have no sections that count, and their current weights stand for both.
+So a step without an update keeps another revision's image, which names the revision that trained it.
 """
 
 import contextlib
@@ -141,9 +142,8 @@ class DelayedStageState(StageState):
         with refuse_scheduled_buffers(self):
             super()._advance_scheduler(loss)
 
-    def skip_update(self) -> None:
-        super().skip_update()
-        self.discard_early_update()
+    def skip_prediction(self) -> None:
+        """Write the image of a step that has ended without an update."""
         with self._advance_sections():
             if self._adam is not None:
                 self._write_blockwise(self._adam, self._stored_attributes, [], {}, 1.0)

@@ -8,7 +8,7 @@ state. If it is discarded, a later step that reads it first is refused.
 """
 
 import contextlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -97,6 +97,8 @@ class AttributeState:
             ).items()
             if _refers_to_any(node, value, buffer_ids)
         ]
+        self._restored_references: dict[tuple[int, str], Any] = {}
+        """By the id of its namespace and its name, each of those attributes as the version has it."""
         self._carried: set[tuple[str, str | None]] = set()
         self._tracked: dict[int, _TrackedObject] = {}
         for node in graph.nodes.values():
@@ -106,6 +108,14 @@ class AttributeState:
 
     def track_reads(self) -> contextlib.AbstractContextManager[None]:
         return observe_attributes(self._tracked)
+
+    def is_restored_reference(self, namespace: Mapping[str, Any], name: str) -> bool:
+        """Return whether the attribute was built with a buffer, and no code has changed it since `restore`.
+
+        Once a step has assigned another tensor to that buffer, the attribute has a copy of the old one.
+        """
+        key = id(namespace), name
+        return key in self._restored_references and self._restored_references[key] is namespace.get(name)
 
     def describe_values(self, nodes: Iterable[Node]) -> dict[str, object]:
         """Return the changes in `nodes` in a form that compares equal until a value changes again."""
@@ -286,6 +296,11 @@ class AttributeState:
                 self.graph.nodes[path].write_value(name, value)
                 if value is not DISCARDED:
                     self._carried.add((path, name))
+        self._restored_references = {
+            (id(node.namespace), name): node.namespace.get(name, MISSING)
+            for node, name in self._buffer_references
+            if isinstance(node, NamespaceNode) and name is not None
+        }
         for tracked in self._tracked.values():
             tracked.reads.clear()
             tracked.overwritten_names.clear()

@@ -29,10 +29,15 @@ REGROUPED_KEY = "regrouped"
 SCHEDULE_RANK_KEY = "schedule_rank"
 """In the values of a successor's version 0, whose stages have not yet exchanged their schedules."""
 REVISION_KEY = "revision"
-"""In an image's values: the revision of its last update, unless that is 0."""
+"""In an image's values: the revision of its last update. Default: 0."""
 PASS_CONTEXT_KEY = "pass_context"
 """In the values of an image with predicted weights: its parent's encoded `PassContext`."""
 NO_SCHEDULE_RANK = 0
+
+
+def read_image_revision(image: StateImage) -> int:
+    revision: int = decode_values(read_trailer(image.data).values).get(REVISION_KEY, 0)
+    return revision
 
 
 def has_schedule(values: Mapping[str, Any]) -> bool:

@@ -56,6 +56,13 @@ def get_learning_rate_scale(state: StoredState, step: int) -> float:
     return scale
 
 
+def find_future_scale(state: StoredState) -> float | None:
+    """Return a learning-rate scale other than 1 that a step after the head has."""
+    steps = (max(control.step, state.head + 1) for control in state.settings.controls)
+    scales = (get_learning_rate_scale(state, step) for step in (state.head + 1, *steps))
+    return next((scale for scale in scales if scale != 1), None)
+
+
 def get_step_controls(state: StoredState, step: int) -> tuple[ControlRecord, ...]:
     return tuple(control for control in state.settings.controls if control.step == step)
 
@@ -81,6 +88,7 @@ def create_step_spec(state: StoredState, step: int, manifest: JobManifest) -> St
         revision=state.settings.revision,
         rollback=rollback.target if rollback is not None and rollback.step == step else None,
         spike_limit=None if rollback else baseline.get_limit(manifest.config.spike_factor),
+        keeps_revision=bool(manifest.config.update_delay) and state.settings.revision is not None,
     )
     if manifest.config.has_compute_fixes and not spec.is_skipped:
         progress = state.progress

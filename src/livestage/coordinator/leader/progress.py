@@ -62,5 +62,5 @@ def add_commit(progress: Progress, record: CommitRecord, job: JobConfig, last_sk
     factor = job.spike_factor or REPORTED_SPIKE_FACTOR
     if record.reduction.exceeds(baselines[0].get_limit(factor)):
         progress = replace(progress, spike_count=progress.spike_count + 1, last_spike_step=record.step)
-    baseline = baselines[-1].add_sample(record.reduction, factor)
+    baseline = baselines[-1].add_sample(record.reduction, factor, job.pipeline_depth)
     return replace(progress, spike_baselines=_shift_values(baselines, baseline, job))

@@ -9,6 +9,7 @@ transaction stores the revision and increments the generation, so no step mixes 
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import BackpressureError, ConflictError
 from livestage.coordinator.leader.commands import add_settings
+from livestage.coordinator.leader.controls import find_future_scale
 from livestage.coordinator.leader.fleet import Fleet, WorkerState
 from livestage.coordinator.leader.sequencer import Sequencer
 from livestage.coordinator.schema import StoredState
@@ -80,11 +81,8 @@ class Revisions:
             return RevisionProgress()
         try:
             waiting_workers = self._check_holders(proposal) if is_automatic else self._check_workers(proposal)
-            if self._rejects_queued_batches():
-                raise ConflictError(
-                    f"the new batch schema may reject the {self._count_queued_batches()} queued "
-                    "batches; stop the producers, and repeat the command when they are committed"
-                )
+            if (refusal := self._find_step_refusal()) is not None:
+                raise ConflictError(refusal)
         except ConflictError:
             self.proposal = None
             raise
@@ -113,13 +111,13 @@ class Revisions:
 
     def start_storing(self) -> bool:
         """Return whether a new split's transaction may store the proposal."""
-        self.is_storing = not self._rejects_queued_batches()
+        self.is_storing = self._find_step_refusal() is None
         return self.is_storing
 
     def add_revision(self, draft: Draft) -> bool:
         """Call it only while `is_due`."""
         state, proposal = self._state, self.proposal
-        if proposal is None or self._rejects_queued_batches():
+        if proposal is None or self._find_step_refusal() is not None:
             self.is_due = False
             return False
         add_settings(draft, state, revision=proposal.revision, revision_step=state.head + 1)
@@ -154,8 +152,23 @@ class Revisions:
         accepted_count = queued_count + sum(map(len, state.list_retrained_ranges()))
         return accepted_count + self._sequencer.count_waiting_batches()
 
-    def _rejects_queued_batches(self) -> bool:
-        return self._may_reject_batches() and self._count_queued_batches() > 0
+    def _find_step_refusal(self) -> str | None:
+        """Return why the proposal cannot run the steps that the job has accepted. No trial sees those."""
+        if self._may_reject_batches() and (batch_count := self._count_queued_batches()):
+            return (
+                f"the new batch schema may reject the {batch_count} queued batches; stop the producers, and "
+                "repeat the command when they are committed"
+            )
+        if (
+            self._proposed_manifest.has_custom_update
+            and (scale := find_future_scale(self._state)) is not None
+        ):
+            return (
+                f"the learning-rate scale is {scale:g}, but the new optimizer is no torch.optim class "
+                "without hooks, so it cannot be scaled; run `livestage learning-rate --scale 1`, put the "
+                "rate in the job file, and repeat the command when the job has reached that step"
+            )
+        return None
 
     def _may_reject_batches(self) -> bool:
         return not accepts_schema(self._proposed_manifest.batch_schema, self._context.manifest.batch_schema)
