@@ -334,8 +334,12 @@ def test_forecast_after_an_update_or_a_rollback_equals_the_export_or_is_refused(
             UnavailableError, match=r"failed: the weights are those of revision [01], and revision 2"
         ):
             forecaster.forecast_series(lambda _: series)
-        assert client.validate_model([create_batch(0)]).loss > 0
+        with pytest.raises(
+            UnavailableError, match=r"validation failed: .* the weights are those of revision"
+        ):
+            client.validate_model([create_batch(0)])
         train_step()
+        assert client.validate_model([create_batch(0)]).loss > 0
         assert_forecast_equals_export()
 
     with LocalCluster(tmp_path / "cluster", job, 4) as cluster:

@@ -22,9 +22,8 @@ from livestage.compute.partition.building import iterate_tensors
 from livestage.compute.partition.evaluation_mode import set_evaluation_mode
 from livestage.compute.partition.stage import ModuleStage
 from livestage.compute.state.attributes import StoredAttributes
-from livestage.compute.state.image_values import REVISION_KEY
+from livestage.compute.state.image_values import read_image_revision
 from livestage.compute.state.stage_state import MODEL_ROOT
-from livestage.compute.state.values import decode_values
 from livestage.compute.step.losses import (
     compute_scalar_loss,
     declares_loss_weight,
@@ -43,7 +42,7 @@ from livestage.protocol.releases import resolve_import_seeds
 from livestage.protocol.revisions import get_model_revision
 from livestage.protocol.state import StateImage
 from livestage.protocol.validation import LOSS_NAME, MAX_METRIC_COUNT, METRIC_NAME_PATTERN, MetricSums
-from livestage.storage.state_layout import TensorKind, read_trailer
+from livestage.storage.state_layout import TensorKind
 from livestage.transport.frames import MAX_PAYLOAD_BYTES
 
 MAX_BATCH_OUTPUT_BYTES = MAX_PAYLOAD_BYTES - (1 << 20)
@@ -95,8 +94,7 @@ class InferenceExecutor(TorchStageExecutor):
 
     def load(self, image: StateImage) -> None:
         """Copy the weights, so that training can reuse the memory of `image`."""
-        if self._options.result_kind is not ResultKind.METRICS:  # A validation evaluates the newest code.
-            self._check_revision(image)
+        self._check_revision(image)
         module = self.module
         own_tensors = {parameter: parameter.data for parameter in module.parameters()}
         self.built.state.contract = None
@@ -117,11 +115,10 @@ class InferenceExecutor(TorchStageExecutor):
         self._create_contract()  # Its snapshot has the evaluation mode.
 
     def _check_revision(self, image: StateImage) -> None:
-        revision = decode_values(read_trailer(image.data).values).get(REVISION_KEY, 0)
-        if revision < self._model_revision:
+        if (revision := read_image_revision(image)) < self._model_revision:
             raise OutdatedWeightsError(
                 f"the weights are those of revision {revision}, and revision {self._model_revision} has "
-                "other model code or options; predictions continue once a step has trained"
+                "other model code or options; they run on the weights once a step has trained"
             )
 
     def _discard_unexported_state(self) -> None:
