@@ -1,8 +1,11 @@
 """Models with state that belongs to no single layer."""
 
+import functools
+
 import torch
 from torch import nn
 
+from tests.compute import components, settings_models, sharded
 from tests.compute.composed import Composed
 
 
@@ -85,3 +88,19 @@ class StageBufferModel(Composed):
         module = super().build_stage(stage, stage_count)
         module.register_buffer("stage_index", torch.tensor(stage), persistent=False)
         return module
+
+
+SCHEDULERS = {
+    "sequential": functools.partial(settings_models.SCHEDULERS["sequential"], gamma=0.5),
+    **{name: components.SCHEDULERS[name] for name in ("restarts", "chained", "plateau")},
+    "nested": lambda optimizer: torch.optim.lr_scheduler.SequentialLR(
+        optimizer, [components.SCHEDULERS[name](optimizer) for name in ("chained", "restarts")], [4]
+    ),
+}
+
+
+class ScheduledBlocks(sharded.Unmodified):
+    source_modules = (__name__, settings_models.__name__, *sharded.Unmodified.source_modules)
+
+    def create_scheduler(self, optimizer):
+        return SCHEDULERS[self.scheduler](optimizer)

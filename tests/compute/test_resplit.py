@@ -17,10 +17,12 @@ from tests.commands import run_command
 from tests.compute import components, sharded
 from tests.compute.composed import create_job, start_pipeline
 from tests.compute.resplit_models import (
+    SCHEDULERS,
     CountingModel,
     GroupedModel,
     GroupStatisticModel,
     IndexedOptimizerModel,
+    ScheduledBlocks,
     StageBufferModel,
 )
 from tests.support.pipeline_successors import BATCHES, export_successor
@@ -72,6 +74,14 @@ def test_training_continues_with_another_stage_count(tmp_path, options):
 def test_training_continues_with_other_split_points(tmp_path, module_class):
     splits = [(3, ("blocks.1", "blocks.2")), (4,), (2, ("blocks.3",))]
     assert_resplits_keep_the_bits(create_module_job(module_class), splits, tmp_path)
+
+
+@pytest.mark.parametrize("scheduler", SCHEDULERS)
+def test_schedule_continues_if_one_stage_keeps_its_layers(tmp_path, scheduler):
+    """That stage keeps its image, and the others must store the schedule in the same form."""
+    job = create_job(ScheduledBlocks, module_class="Residual", scheduler=scheduler)
+    splits = [(3, ("blocks.1", "blocks.3")), (3, ("blocks.2", "blocks.3"))]
+    assert_resplits_keep_the_bits(replace(job, split_points=("blocks.1", "head")), splits, tmp_path)
 
 
 @pytest.mark.parametrize(("stage_count", "new_stage_count"), [(3, 2), (1, 3)])

@@ -81,18 +81,18 @@ class ScheduleExchange:
             f"{path}.".startswith(self._prefixes)
             and not isinstance(node, TrainableNode)
             and not any(node.target is group for group in self._optimizer.groups)
-            and not self._refers_to_stage(data)
+            and not self.refers_to_stage(data)
             and not (isinstance(node, ContainerNode) and any(map(torch.is_tensor, node.initial)))
             and (name is None or not torch.is_tensor(node.initial.get(name, MISSING)))
         )
 
-    def _refers_to_stage(self, data: Any) -> bool:
+    def refers_to_stage(self, data: Any) -> bool:
         match data:
             case ["tensor" | "array" | "meta" | "discarded" | "write_only", *_]:
                 return True
             case ["object", str(path)]:
                 return isinstance(self._attributes.graph.objects.get(path), torch.Tensor | nn.Module)
-        return isinstance(data, list) and any(map(self._refers_to_stage, data))
+        return isinstance(data, list) and any(map(self.refers_to_stage, data))
 
     def record_version(
         self, stored: StoredAttributes, update_count: int, unscheduled_keys: set[str], rank: int | None

@@ -57,9 +57,10 @@ class Resplit:
         reader: SnapshotReader,
         other_layers: Collection[str],
         allows_missing: bool = False,
+        copies_schedule: bool = False,
     ) -> None:
         """`other_layers` are the `stage_layers` that only other stages have. With `allows_missing`, a
-        tensor that the snapshot lacks keeps its built value.
+        tensor that the snapshot lacks keeps its built value. `copies_schedule` is false for earlier releases.
         """
         self._state, self._reader = state, reader
         self._trailers = [reader.get_trailer(stage) for stage in range(reader.stage_count)]
@@ -71,6 +72,7 @@ class Resplit:
         self._attributes = AttributeMerger(state, other_layers)
         self._is_current = COMPUTE_VERSION_KEY in self._stored_values[0]
         self._has_one_schedule = has_one_schedule(self._stored_values)
+        self._copies_schedule = copies_schedule and self._has_one_schedule
 
     def create_image(self) -> StateImage:
         state, reader, trailers, sources = self._state, self._reader, self._trailers, self._sources
@@ -91,6 +93,8 @@ class Resplit:
             ]
             items = [item for item in items if not self._is_merged_by_value(item[0])]
             attributes.add_stage(reader, stage, items)
+        if self._copies_schedule:
+            attributes.values += self._list_schedule_attributes()
         if attributes.values:
             values[ATTRIBUTES_KEY] = attributes.values
         # An optimizer creates its tensors lazily, so those that the snapshot lacks keep their initial values.
@@ -113,6 +117,17 @@ class Resplit:
                 if source.stage == stage:
                     data[layout.ranges[entry]] = image.data[trailers[stage].layout.ranges[source.entry]]
         return StateImage(describe_state(data), data)
+
+    def _list_schedule_attributes(self) -> list[Any]:
+        """A stage that keeps its image has these, and the schedule rule compares their stored form."""
+        return [
+            [path, name, data]
+            for stored in self._select_trained_stages()
+            for path, name, data in stored.get(ATTRIBUTES_KEY, [])
+            if self._is_merged_by_value(path)
+            and path in self._state.attributes.graph.nodes
+            and not self._state.schedule_exchange.refers_to_stage(data)
+        ]
 
     def _encode_values(self, values: dict[str, Any]) -> str:
         return encode_values(values)

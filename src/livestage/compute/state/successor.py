@@ -56,7 +56,13 @@ def _read_image(
         return reader.read_image(stage)
     if BASELINE_KEY in values:
         # Only a new split starts in a later revision, and its command checks the names.
-        return Resplit(state, reader, other_layers, allows_missing=context.number > 0).create_image()
+        return Resplit(
+            state,
+            reader,
+            other_layers,
+            allows_missing=context.number > 0,
+            copies_schedule=config.has_conversion_fixes,
+        ).create_image()
     image: StateImage = context.run_other_build(
         import_legacy_conversion().read_resplit_image, context, reader, other_layers
     )
