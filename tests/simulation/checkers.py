@@ -15,6 +15,7 @@ from livestage.protocol.quorum import get_host
 from livestage.protocol.records import (
     EMPTY_BATCH,
     ROLLBACK_PRODUCER,
+    SPLIT_PRODUCER,
     BatchRecord,
     CommitRecord,
     ControlKind,
@@ -63,7 +64,9 @@ class BatchChecker:
     def check_batch_record(self, record: BatchRecord) -> None:
         key, tail = (record.producer, record.sequence), len(self._cluster.history.batches)
         is_rollback = record.step in self._cluster.history.rollback_steps.values()
-        if is_rollback and (record.producer, record.row_count) == (ROLLBACK_PRODUCER, 0):
+        if (record.producer, record.row_count) == (SPLIT_PRODUCER, 0) or (
+            is_rollback and (record.producer, record.row_count) == (ROLLBACK_PRODUCER, 0)
+        ):
             self.record_submission(*key, EMPTY_BATCH)
         if record.step != tail + 1:
             raise Violation("P6", f"batch {key} was given step {record.step}, but the tail is {tail}")
@@ -120,8 +123,13 @@ class LogChecker:
         self._previous_hash = record.compute_hash()
         if record.batch != history.batches.get(step) or record.spec.batch_digest != record.batch.batch_digest:
             raise Violation("P6", f"step {step} was committed with another batch: {record.batch}")
+        reference, payload = self._cluster.reference, self._batches.get_payload(step)
         try:
-            expected = self._cluster.reference.run_step(record.spec, self._batches.get_payload(step))
+            if record.spec.full_plan.is_split:
+                self._cluster.record_split(record)
+                expected = reference.run_split(record.spec, payload, self._cluster.settings.shape.stage_count)
+            else:
+                expected = reference.run_step(record.spec, payload)
         except ValueError as error:
             raise Violation("P2", f"step {step} was committed, but does not replay: {error}") from error
         if record.results != expected.results or record.reduction.encode() != expected.reduction.encode():
@@ -185,7 +193,7 @@ class CopyChecker:
             if record.spec.is_sharded:
                 self._check_computations(record, stage, votes)
                 result = replace(result, forward_output=b"")
-            for name in voters:
+            for name in () if record.spec.full_plan.is_split else voters:  # Those only store an image.
                 member = history.get_holder(name, stage)
                 if member is None or not any(
                     (vote.incarnation, vote.epoch) == member
@@ -282,8 +290,8 @@ class ControlChecker:
             history = self._cluster.history
             self._last_rollback_step = max(record.step, history.rollback_tails[history.rollback_id])
         is_in_rollback = record.step <= self._last_rollback_step
-        is_skipped |= is_in_rollback
-        if (self._is_paused and not is_in_rollback) or (
+        is_skipped |= is_in_rollback or record.batch.producer == SPLIT_PRODUCER
+        if (self._is_paused and not (is_in_rollback or record.spec.full_plan.is_split)) or (
             record.spec.learning_rate_scale,
             record.spec.is_skipped,
         ) != (

@@ -1,6 +1,7 @@
 """Production coordinators and workers on simulated servers."""
 
 import contextlib
+import dataclasses
 import random
 from collections.abc import Callable
 from functools import partial
@@ -20,6 +21,8 @@ from livestage.protocol.nodes import (
     TlsConfig,
     WorkerConfig,
 )
+from livestage.protocol.records import CommitRecord
+from livestage.protocol.revisions import apply_revision
 from livestage.protocol.state import StateImage
 from livestage.protocol.status import ClusterStatus
 from livestage.storage.snapshot_check import SnapshotSummary
@@ -47,11 +50,17 @@ class Cluster:
         self.store = VirtualStore(self.scheduler, self.create_generator("store"))
         self.reference = ReferenceExecution(settings.shape)
         self.manifest = _build_manifest(settings, self.reference)
+        self.current_manifest = self.manifest
+        """That of the last split. `settings` also has its stage count."""
+        self.split_step = 0
+        self._shapes = {0: settings.shape}
+        """By the step of a split."""
         self.history = History(self.store, self.scheduler)
         self.coordinators = [
             self.add_node(f"c{index}", COORDINATOR_BYTES_PER_S) for index in range(settings.coordinator_count)
         ]
         self.workers: list[Node] = []
+        self.uncertified_names: set[str] = set()
         self.executors: dict[str, HashExecutor] = {}
         """Each worker's newest executor."""
         self.on_capture: Callable[[Node, StateImage], None] = lambda node, image: None
@@ -81,6 +90,12 @@ class Cluster:
         self.workers.append(self.add_node(f"w{len(self.workers)}"))
         return self.workers[-1]
 
+    def record_split(self, record: CommitRecord) -> None:
+        self.current_manifest = apply_revision(self.manifest, record.spec.full_plan.revision)
+        self.split_step = record.step
+        shape = self._shapes[0].with_stage_count(self.current_manifest.config.stage_count)
+        self._shapes[record.step], self.settings = shape, dataclasses.replace(self.settings, shape=shape)
+
     def get_voters(self) -> list[Node]:
         """`coordinators` also has the hosts that are not yet added, or were removed."""
         stored = self.history.coordinator_set or CoordinatorSet.from_config(self.endpoints)
@@ -103,8 +118,8 @@ class Cluster:
             self.start_node(node)
 
     def start_node(self, node: Node) -> None:
-        """Start the node's process, unless it has one."""
-        if node.process is not None:
+        """Start the node's process, unless it has one, or must first join."""
+        if node.process is not None or node.name in self.uncertified_names:
             return
         self.scheduler.log_event(node.name, "simulator.start")
         process = node.create_process()
@@ -184,9 +199,8 @@ class Cluster:
             if process.node.has_faulty_processor:
                 executor.output_fault = process.random.randbytes(8)
 
-        executor = self.executors[process.node.name] = SimulatedExecutor(
-            self.settings.shape, stage, process, add_time
-        )
+        shape = self._shapes[process.machine.machine.view.split_step]
+        executor = self.executors[process.node.name] = SimulatedExecutor(shape, stage, process, add_time)
         executor.on_capture = lambda image: self.on_capture(process.node, image)
         return executor
 

@@ -5,7 +5,12 @@ from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.state import describe_state
 from livestage.storage.checkpoints import read_checkpoint
 from livestage.storage.step_records import decode_step_record
-from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY, RECORD_DIRECTORY, get_record_path
+from livestage.storage.worker_disk import (
+    CHECKPOINT_DIRECTORY,
+    RECORD_DIRECTORY,
+    get_record_path,
+    get_split_path,
+)
 from tests.simulation.cluster import Cluster
 from tests.simulation.disk import Inode, VirtualDisk
 
@@ -20,13 +25,17 @@ class DiskInspector:
         """`None` accepts any committed version."""
         if CHECKPOINT_DIRECTORY not in disk.directories:
             return False
-        checkpoints = disk.directories[CHECKPOINT_DIRECTORY].durable_entries
+        checkpoints, split_step = (
+            disk.directories[CHECKPOINT_DIRECTORY].durable_entries,
+            self._cluster.split_step,
+        )
         starts = [
             self._inspect_checkpoint(inode, stage)
             for name, inode in checkpoints.items()
-            if name.endswith(".checkpoint")
+            if name.endswith(".checkpoint") or get_split_path(stage, split_step).endswith(f"/{name}")
         ]
-        starts = [start for start in starts if start is not None and (version is None or start <= version)]
+        starts = [start for start in starts if start is not None and start >= split_step]
+        starts = [start for start in starts if version is None or start <= version]
         if version is None or not starts:
             return bool(starts)
         records = disk.directories[RECORD_DIRECTORY].durable_entries
@@ -45,7 +54,10 @@ class DiskInspector:
         except CorruptDataError:
             return None
         expected = self._cluster.reference.state_digests[header.version : header.version + 1]
-        if not expected or describe_state(image.data).compute_state_digest() != expected[0][stage]:
+        if (
+            not expected
+            or (describe_state(image.data).compute_state_digest(),) != expected[0][stage : stage + 1]
+        ):
             return None
         inode.verdict = (stage, header.version)
         return header.version

@@ -9,10 +9,10 @@ import math
 import random
 import struct
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from livestage.protocol.digests import DIGEST_SIZE, Buffer, compute_digest, compute_stream_digest
-from livestage.protocol.records import REDUCTION_SIZE, Reduction, StageResult, StepSpec
+from livestage.protocol.records import REDUCTION_SIZE, Reduction, Revision, StageResult, StepSpec
 from livestage.protocol.revisions import get_revision_number
 from livestage.protocol.schedule import StagePass, can_overlap, get_pass, get_shard_microbatches
 from livestage.protocol.shards import join_output_digests
@@ -39,6 +39,14 @@ class ModelShape:
     @property
     def state_bytes(self) -> int:
         return self.chunk_count * MIN_CHUNK_SIZE - 1024
+
+    def with_stage_count(self, stage_count: int) -> "ModelShape":
+        """A step keeps its total compute time."""
+        step_compute_s = self.step_compute_s * self.stage_count / stage_count
+        raising_stage = min(self.raising_stage, stage_count - 1)
+        return replace(
+            self, stage_count=stage_count, step_compute_s=step_compute_s, raising_stage=raising_stage
+        )
 
 
 def _repeat_digest(digest: bytes, size: int) -> bytes:
@@ -301,8 +309,29 @@ class ReferenceExecution:
             version = rollback.version if rollback else version - 1
         execution = ReferenceExecution(self._shape)
         for step in reversed(steps):
-            execution.run_step(step.spec, step.batch)
+            if step.spec.full_plan.is_split:
+                execution.run_split(step.spec, step.batch, len(step.results))
+            else:
+                execution.run_step(step.spec, step.batch)
         return [executor.capture() for executor in execution.executors]
+
+    def convert_images(self, stage_count: int, revision: Revision) -> list[StateImage]:
+        """Return the stages of a new split. Each depends on all stages of the newest version."""
+        source = b"".join(self.state_digests[-1]) + revision.patch.encode()
+        seeds = (compute_digest(source + b"%d" % stage) for stage in range(stage_count))
+        states = (bytearray(_repeat_digest(seed, self._shape.state_bytes)) for seed in seeds)
+        return [StateImage(describe_state(state), memoryview(state)) for state in states]
+
+    def run_split(self, spec: StepSpec, batch: bytes, stage_count: int) -> ReferenceStep:
+        images, shape = self.convert_images(stage_count, spec.full_plan.revision), self._shape
+        self.executors = [HashExecutor(shape.with_stage_count(stage_count), i) for i in range(stage_count)]
+        for executor, image in zip(self.executors, images, strict=True):
+            executor.load(image)
+        self.state_digests.append(tuple(image.descriptor.compute_state_digest() for image in images))
+        empty = compute_stream_digest(())
+        results = tuple(StageResult(empty, empty, empty, empty, item) for item in self.state_digests[-1])
+        self.steps[spec.step] = ReferenceStep(spec, batch, Reduction(), results)
+        return self.steps[spec.step]
 
     def run_step(self, spec: StepSpec, batch: bytes) -> ReferenceStep:
         if spec.is_sharded:

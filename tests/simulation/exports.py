@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from livestage.protocol.digests import Buffer
+from livestage.protocol.errors import LivestageError
 from livestage.protocol.state import StateDescriptor, describe_state
 from livestage.transfer.export import Exporter, ExportPhase, rank_export_sources
 from tests.simulation.cluster import Cluster
@@ -40,10 +41,11 @@ class SnapshotChecker:
 class ExportClient:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
+        self._stage_count = cluster.settings.shape.stage_count
         self.node = cluster.add_node(f"operator/export{len(cluster.network.nodes)}")
         self._process = self.node.create_process()
         self.exporter = self._process.machine = Exporter(
-            self._process, len(cluster.manifest.stages), SnapshotChecker(cluster), self._fetch_digests
+            self._process, self._stage_count, SnapshotChecker(cluster), self._fetch_digests
         )
         self._process.log_event("simulator.export_started")
         self._poll_status()
@@ -56,7 +58,7 @@ class ExportClient:
         if self.is_ended:
             self.node.kill()
             return
-        if status := self._cluster.get_status():
+        if (status := self._cluster.get_status()) and self._check_stage_count(len(status.stages)):
             for worker in status.workers:
                 self._process.set_address(worker.name, worker.address)
             members = rank_export_sources(status)
@@ -78,4 +80,11 @@ class ExportClient:
             digests = [result.state_digest for result in cluster.history.commits[step].results]
         else:
             return
-        self._process.call_later(API_LATENCY_S, self.exporter.set_state_digests, step, digests)
+        if self._check_stage_count(len(digests)):
+            self._process.call_later(API_LATENCY_S, self.exporter.set_state_digests, step, digests)
+
+    def _check_stage_count(self, stage_count: int) -> bool:
+        """Like the command, fail after a new split into another number of stages."""
+        if stage_count != self._stage_count:
+            self.exporter.fail(LivestageError("an update has given the job a new split"))
+        return stage_count == self._stage_count

@@ -97,6 +97,23 @@ class FaultInjector:
         faults = LinkFault(names, loss_probability=1.0), LinkFault(None, names, loss_probability=1.0)
         self.start_until_heal(lambda: self._add_link_faults("two_way_partition", *faults))
 
+    def crash_nodes(self, nodes: list[Node]) -> None:
+        """Each restarts after a random time."""
+        for node in nodes:
+            self._crash(node)
+
+    def crash_between_file_operations(self, node: Node, operation_count: int) -> None:
+        remaining = iter(range(operation_count, -1, -1))
+
+        def count_operation() -> None:
+            if next(remaining) == 0:
+                self._log("crash_between_file_operations", node=node.name)
+                self._crash(node)
+                raise ProcessKilled
+
+        if node.process is not None:
+            node.disk.before_operation = count_operation
+
     def start_migration_fault(self, node: Node) -> None:
         """Keep `node` from copying a state until `heal`, while the coordinators hear it."""
         names = frozenset([node.name])
@@ -132,16 +149,7 @@ class FaultInjector:
 
     def inject_crash_between_file_operations(self) -> None:
         node = self._choose_node()
-        remaining = iter(range(self._random.randrange(self._random.choice((4, 30))), -1, -1))
-
-        def count_operation() -> None:
-            if next(remaining) == 0:
-                self._log("crash_between_file_operations", node=node.name)
-                self._crash(node)
-                raise ProcessKilled
-
-        if node.process is not None:
-            node.disk.before_operation = count_operation
+        self.crash_between_file_operations(node, self._random.randrange(self._random.choice((4, 30))))
 
     def inject_crash_at_event(self) -> None:
         """Crash a node just after one of the next protocol events, and so in every phase of each protocol."""
@@ -377,6 +385,8 @@ class FaultInjector:
                 return False
             self._is_coordinator_disk_damaged = True
             return True
+        if any(".split" in path for path, _ in node.disk.iterate_files()):
+            return False  # A commit can rely on it before the membership says so.
         member = cluster.history.members.get(node.name)
         if member is None or member.stage is None:
             return True

@@ -61,8 +61,11 @@ class Operations:
             process.machine.resign(restart_node)
 
     def perform_log_trim(self) -> None:
-        """Give each running coordinator a base snapshot of the head, and have it trim its log."""
-        cluster, step = self._cluster, self._cluster.history.head
+        self.trim_log(self._cluster.history.head)
+
+    def trim_log(self, step: int) -> None:
+        """Give each running coordinator a base snapshot of `step`, and have it trim its log."""
+        cluster = self._cluster
 
         def handle_response(refusal: str | None) -> None:
             if refusal is not None:

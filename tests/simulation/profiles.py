@@ -13,6 +13,7 @@ from livestage.storage.worker_disk import CHECKPOINT_DIRECTORY
 from tests.simulation import degradation_scenarios
 from tests.simulation.coordinator_changes import CoordinatorOperator
 from tests.simulation.floor_checker import check_floor_periodically
+from tests.simulation.joins import run_joins
 from tests.simulation.layouts import add_auto_layout, vary_speeds
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
@@ -30,6 +31,7 @@ from tests.simulation.simulation import (
     Simulation,
     create_simulation,
 )
+from tests.simulation.splits import run_splits
 
 RESOURCE_CHECK_PROBABILITY = 0.1
 EXPORT_CHECK_PROBABILITY = 0.1
@@ -52,6 +54,8 @@ COORDINATOR_CHANGE_SEEDS = range(5_000_000, 6_000_000)
 """These have the profile `coordinators`, and neither shards, updates nor rollbacks."""
 DEGRADATION_SEEDS = range(100_000_000, 102_000_000)
 """These have one of `DEGRADATION_PROFILES`, and no updates or rollbacks. The second million has shards."""
+PHASE_CRASH_SEEDS = range(200_000_000, 202_000_000)
+"""These have one of `PHASE_CRASH_PROFILES`. The second million has shards."""
 DELAY_SEED_OFFSET = 1_000_000_000
 """Added to a seed with shards, it gives a seed of the same group with `update_delay` = 1."""
 
@@ -71,14 +75,13 @@ class RunResult:
 
 def has_updates(seed: int) -> bool:
     seed %= DELAY_SEED_OFFSET
-    return (
-        seed >= FIRST_REVISED_SEED and seed not in COORDINATOR_CHANGE_SEEDS and seed not in DEGRADATION_SEEDS
-    )
+    own_ranges = (COORDINATOR_CHANGE_SEEDS, DEGRADATION_SEEDS, PHASE_CRASH_SEEDS)
+    return seed >= FIRST_REVISED_SEED and not any(seed in seeds for seeds in own_ranges)
 
 
 def has_shards(seed: int) -> bool:
     seed %= DELAY_SEED_OFFSET
-    first_seed = DEGRADATION_SEEDS.start if seed in DEGRADATION_SEEDS else 0
+    first_seed = next((seeds.start for seeds in (DEGRADATION_SEEDS, PHASE_CRASH_SEEDS) if seed in seeds), 0)
     return seed - first_seed >= FIRST_SHARDED_SEED and seed not in COORDINATOR_CHANGE_SEEDS
 
 
@@ -400,6 +403,12 @@ def run_degraded_chaos(simulation: Simulation) -> None:
     heal_and_require_progress(simulation, "faults")
 
 
+def run_backups(simulation: Simulation) -> None:
+    from tests.simulation import backups  # It loads the client, and with that asyncio.
+
+    backups.run_backups(simulation)
+
+
 def end_with_healing(run_scenario: Callable[[Simulation], None]) -> Callable[[Simulation], None]:
     def run_profile(simulation: Simulation) -> None:
         run_scenario(simulation)
@@ -416,6 +425,11 @@ DEGRADATION_PROFILES = {
     "zone_outages": end_with_healing(degradation_scenarios.run_zone_outages),
     "slow_coordinators": end_with_healing(degradation_scenarios.run_slow_coordinators),
 }
+PHASE_CRASH_PROFILES = {
+    "splits": end_with_healing(run_splits),
+    "joins": end_with_healing(run_joins),
+    "backups": end_with_healing(run_backups),
+}
 PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
     "chaos": (39, run_chaos),
     "one_survivor": (25, run_one_survivor),
@@ -427,7 +441,7 @@ PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
     "failed_migration": (2, run_failed_migration),
     "halted_reclaim": (0, run_halted_reclaim),
     "coordinators": (0, run_coordinator_changes),
-    **{name: (0, run_profile) for name, run_profile in DEGRADATION_PROFILES.items()},
+    **{name: (0, run_profile) for name, run_profile in (DEGRADATION_PROFILES | PHASE_CRASH_PROFILES).items()},
 }
 """Name to percentage of seeds, and function."""
 
@@ -448,6 +462,8 @@ def run_seed(
         drawn_profile = "coordinators"
     if group_seed in DEGRADATION_SEEDS:
         drawn_profile = list(DEGRADATION_PROFILES)[seed % len(DEGRADATION_PROFILES)]
+    if group_seed in PHASE_CRASH_SEEDS:
+        drawn_profile = list(PHASE_CRASH_PROFILES)[seed % len(PHASE_CRASH_PROFILES)]
     profile, settings, violation = profile or drawn_profile, draw_settings(generator, server_count), None
     if has_shards(seed):
         is_computed_once = FIRST_SINGLE_COMPUTATION_SEED <= group_seed < FIRST_REVISED_SEED

@@ -28,7 +28,6 @@ _OPERATOR_INTERVAL_S = 1.0
 class Simulation:
     def __init__(self, seed: int, settings: Settings, trace: Callable[[str], None] | None = None) -> None:
         self.cluster = cluster = Cluster(seed, settings, trace)
-        self.settings = settings
         self.scheduler = cluster.scheduler
         self.history = cluster.history
         self.random = cluster.create_generator("scenario")
@@ -53,6 +52,10 @@ class Simulation:
         self.is_control_pending = False
         self.history.commit_listeners.append(self._record_service_time)
         self._last_commit_s = 0.0
+
+    @property
+    def settings(self) -> Settings:
+        return self.cluster.settings
 
     def start(self) -> None:
         self.cluster.start_stopped_nodes()
