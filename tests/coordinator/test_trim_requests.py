@@ -5,6 +5,7 @@ import pytest
 
 from livestage.protocol.api import ProducerResponse, RollbackRequest
 from livestage.protocol.records import Rollback
+from livestage.protocol.replication import TrimRequest
 from livestage.protocol.status import StorageStatus
 from livestage.storage.files import write_file_atomically
 from livestage.storage.log import LogReader
@@ -36,6 +37,21 @@ def run_race(rollback_delay_s: float, is_follower: bool) -> tuple[bool, bool]:
 def test_exactly_one_of_a_trim_and_a_rollback_behind_it_takes_effect(is_follower: bool) -> None:
     delays_s = [sign * 0.001 * 2**exponent for sign in (-1, 1) for exponent in range(9)]
     assert {run_race(delay_s, is_follower) for delay_s in delays_s} == {(True, False), (False, True)}
+
+
+@pytest.mark.parametrize(("other_step", "expected_step"), [(1, 1), (2, 3), (3, 3), (4, 4)])
+def test_withdrawal_keeps_the_base_step_that_another_trim_relies_on(
+    other_step: int, expected_step: int
+) -> None:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        wait_until(simulation, lambda: simulation.history.head > 4)
+        leader = simulation.cluster.get_leader().process.machine.node
+        poll_request = get_followers(simulation)[0].process.machine.node.poll_trim_request
+        requests = TrimRequest(1, 1), TrimRequest(2, 3), TrimRequest(3, other_step), TrimRequest(4, 0, 2)
+        for request in requests:
+            wait_until(simulation, lambda request=request: poll_request(request))
+        assert leader.leader.state.settings.base_step == expected_step
 
 
 def test_peers_copy_a_newer_base_once_they_run_and_have_the_space() -> None:

@@ -12,10 +12,13 @@ from livestage.coordinator.errors import SequenceConflictError, TrimmedBatchErro
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.inheritance import InheritedProducer, create_inherited_batch
 from livestage.storage import log_format
-from livestage.storage.files import write_file_atomically
+from livestage.storage.batch_index import decode_block, read_block
+from livestage.storage.files import LocalFileSystem, write_file_atomically
+from livestage.testbed.cluster import LocalCluster
 from tests.client.imports import use_fast_files
 from tests.client.job_model import JobModel
 from tests.coordinator.calls import call_method, wait_until
+from tests.operations.helpers import commit_batches, create_job
 from tests.simulation.scenarios import stop_feed
 from tests.simulation.simulation import create_simulation
 from tests.support.trimmed_logs import request_trim
@@ -59,8 +62,9 @@ def repeat_batch(job, directory, record, batch_digest):
 
 
 @pytest.fixture(autouse=True)
-def prepare_files(monkeypatch):
-    use_fast_files(monkeypatch)
+def prepare_files(monkeypatch, request):
+    if request.node.get_closest_marker("cluster") is None:
+        use_fast_files(monkeypatch)
 
 
 def test_repeat_of_a_trimmed_batch_gets_its_step_or_a_conflict(tmp_path):
@@ -84,11 +88,32 @@ def test_repeat_of_a_trimmed_batch_gets_its_step_or_a_conflict(tmp_path):
                 repeat_batch(job, directory, record, bytes(32))
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the leader has no digest to compare with")
-def test_repeat_of_a_trimmed_batch_gets_its_step_without_an_index(tmp_path):
+@pytest.mark.cluster
+def test_new_disk_copies_the_index_of_the_trimmed_steps(tmp_path):
+    def read_first_block(name):
+        return read_block(LocalFileSystem(cluster.get_data_directory(name)), 1)
+
+    with LocalCluster(tmp_path / "cluster", create_job(), 2, coordinator_count=3) as cluster:
+        client, names = cluster.client, [item.name for item in cluster.client.config.coordinators]
+        commit_batches(client, log_format.TRIM_MARGIN_STEPS + log_format.STEPS_PER_SEGMENT + 1)
+        cluster.wait_until(lambda: all(decode_block(read_first_block(name), 1) for name in names))
+        expected = read_first_block(names[0])
+        client.export_snapshot(tmp_path / "full", full_state=True)
+        client.trim_log(tmp_path / "full")
+        cluster.wait_for_status(lambda status: all(item.base_step for item in status.coordinators))
+        name = next(name for name in names if name != cluster.get_leader())
+        cluster.kill_nodes([name])
+        cluster.start_node(name, "empty")
+        cluster.wait_until(lambda: read_first_block(name) == expected)
+        assert not (cluster.get_data_directory(name) / log_format.get_segment_path("log", 1)).exists()
+
+
+def test_repeat_of_a_trimmed_batch_that_no_index_has_names_the_next_sequence(tmp_path):
+    """No disk has the batch's digest or step, so any other answer could be wrong."""
     job = JobModel("job")
     for number in range(8):
         job.append_batch(b"%d" % number, "a")
     job.commit_queue()
     job.first_step = 5
-    assert repeat_batch(job, tmp_path, job.records[0], job.records[0].batch_digest) == 1
+    with pytest.raises(InvalidInputError, match=r"was accepted.*Continue with sequence 9"):
+        repeat_batch(job, tmp_path, job.records[0], job.records[0].batch_digest)

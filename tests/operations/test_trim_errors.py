@@ -42,11 +42,6 @@ def test_trim_that_fails_after_its_check_does_not_deny_its_effect(tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the log was trimmed up to step 3"),
-    reason="the leader keeps the `base_step` of a trim that failed",
-)
 def test_rollback_passes_the_step_of_a_failed_trim(tmp_path):
     with LocalCluster(tmp_path / "cluster", create_job(), 2) as cluster:
         commit_batches(cluster.client, 3)

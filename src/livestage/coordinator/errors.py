@@ -59,5 +59,6 @@ class TrimmedBatchError(InvalidInputError):
     def __str__(self) -> str:
         return (
             f"sequence {self.sequence} of producer {self.later_batch.producer!r} was accepted, but its step "
-            "is trimmed from the log and not in the leader's batch index, so the batch was not compared"
+            "is trimmed from the log and not in the leader's batch index, so the batch was not compared. "
+            f"Continue with sequence {self.last_sequence + 1}"
         )

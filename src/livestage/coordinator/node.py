@@ -19,6 +19,7 @@ from livestage.coordinator.consensus.witnesses import Witnesses
 from livestage.coordinator.context import Context
 from livestage.coordinator.errors import UnavailableError
 from livestage.coordinator.leader.term import Leader
+from livestage.coordinator.leader.trim_grants import TrimGrants
 from livestage.coordinator.log.base_snapshot import SnapshotVerifier
 from livestage.coordinator.log.local_log import LocalLog, LogContents, open_log
 from livestage.coordinator.revocations import Revocations
@@ -83,6 +84,8 @@ class Node:
         )
         self.log = self._local_log.access
         self.base_snapshot = self._local_log.base_snapshot
+        self.create_index_download = self._local_log.create_index_download
+        self._trim_grants: TrimGrants | None = None
         self._trim_response: replication.TrimResponse | None = None
         self.election = Election(
             context,
@@ -416,11 +419,9 @@ class Node:
         self, request: replication.TrimRequest, respond: Callable[[replication.TrimResponse], None]
     ) -> None:
         if self.leader is not None and request.base_step <= self.leader.state.head:
-            self.leader.controls.request_trim(
-                request.base_step,
-                lambda refusal: respond(replication.TrimResponse(request.request_id, refusal)),
-            )
-            self.leader.handle_request()
+            if self._trim_grants is None or self._trim_grants.leader is not self.leader:
+                self._trim_grants = TrimGrants(self.leader)
+            self._trim_grants.handle_request(request, respond)
 
     def _store_trim_response(self, response: replication.TrimResponse) -> None:
         self._trim_response = response

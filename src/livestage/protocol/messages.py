@@ -18,7 +18,7 @@ from livestage.protocol.speeds import HolderSpeed
 from livestage.protocol.state import StateDescriptor
 from livestage.protocol.witness import Position, Witness
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 NO_VERSION = -1
 VERIFIED_GENERATION = -1
 """The generation of a tensor that matches a commit record, and so is valid in every generation."""
@@ -567,6 +567,8 @@ class ObjectKind(enum.IntEnum):
     """Consecutive entries from step `version` on, as they are in their segment file."""
     BASE_SNAPSHOT = 4
     """The part with index `version`."""
+    INDEX_BLOCK = 5
+    """The block of the batch index for the segment that starts at step `version`."""
 
 
 class ReadRequest(BulkMessage, frozen=True):

@@ -59,6 +59,8 @@ class TrimRequest(Message, frozen=True):
 
     request_id: int
     base_step: int
+    withdrawn_id: int | None = None
+    """If set, `base_step` is 0, and the trim of that earlier request has not happened and never will."""
 
 
 class TrimResponse(Message, frozen=True):

@@ -128,6 +128,18 @@ def read_block(file_system: FileSystem, first_step: int) -> bytes:
     return b""
 
 
+def write_block(file_system: FileSystem, first_step: int, data: bytes) -> None:
+    file_system.write(BATCH_INDEX_FILE, _get_block_offset(first_step), [data])
+    file_system.sync_file(BATCH_INDEX_FILE)
+    file_system.sync_directory("")
+
+
+def decode_preceding_block(data: bytes, first_step: int, last_hash: bytes) -> IndexBlock | None:
+    """Like `decode_block`, but also `None` unless the block's last record has `last_hash`."""
+    block = decode_block(data, first_step)
+    return block if block is not None and last_hash.startswith(block.rows[-1].record_hash) else None
+
+
 def iterate_indexed_steps(
     first_record: CommitRecord, read_copies: Callable[[int], Iterable[bytes]]
 ) -> Iterator[IndexRow]:
@@ -139,7 +151,7 @@ def iterate_indexed_steps(
     while last_step > 0:
         start = log_format.get_segment_start(last_step)
         for data in read_copies(start):
-            if (block := decode_block(data, start)) and last_hash.startswith(block.rows[-1].record_hash):
+            if block := decode_preceding_block(data, start, last_hash):
                 break
         else:
             return
@@ -178,10 +190,6 @@ class BatchIndexWriter:
             records = list(map(segments.read_record, steps))
             body = _HEADER.pack(BATCH_INDEX_FORMAT_VERSION, first_step, records[0].previous_hash)
             body += b"".join(map(_encode_row, records))
-            self._file_system.write(
-                BATCH_INDEX_FILE, _get_block_offset(first_step), [body, compute_digest(body)]
-            )
-            self._file_system.sync_file(BATCH_INDEX_FILE)
-            self._file_system.sync_directory("")
+            write_block(self._file_system, first_step, body + compute_digest(body))
         self._pending_starts.remove(first_step)
         return not is_current

@@ -14,6 +14,7 @@ from livestage.coordinator.api.backup_routes import RESTORE_PATHS, BackupRoutes
 from livestage.coordinator.api.event_recorder import EventRecorder
 from livestage.coordinator.api.history_routes import HistoryRoutes
 from livestage.coordinator.api.http import ApiError, authorization_check, create_error_response
+from livestage.coordinator.api.index_copier import IndexCopier
 from livestage.coordinator.api.join_routes import JoinRoutes
 from livestage.coordinator.api.log_routes import LogRoutes
 from livestage.coordinator.api.observers import ChangeNotifier
@@ -217,6 +218,7 @@ async def serve_api(
             recorder.record_events(),
             history_routes.record_curve(),
             log_routes.maintain_batch_index(),
+            IndexCopier(coordinator, Path(config.data_directory)).copy_missing_blocks(),
             keeper.watch_disk(),
             keeper.scrub_initial_snapshot(),
             keeper.maintain_snapshots(),

@@ -19,13 +19,14 @@ from livestage.coordinator.log.spool import LogSpool
 from livestage.coordinator.log.verifier import LogVerifier
 from livestage.protocol.environment import FileSystem
 from livestage.protocol.job import JobManifest
-from livestage.protocol.messages import Message, ReadResponse, Role
+from livestage.protocol.messages import Message, ObjectKind, ReadResponse, Role
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.replication import FetchBatch, StoreBatch
 from livestage.protocol.status import CoordinatorStatus
 from livestage.storage.log import LogWriter
 from livestage.storage.log_pending import load_pending_batches
 from livestage.storage.log_spool import find_last_consecutive_step, list_spool_files
+from livestage.transfer.download import ObjectDownload
 from livestage.transfer.reader import RangeReader
 
 MAX_NORMAL_LAG_S = 5.0
@@ -139,6 +140,11 @@ class LocalLog:
         """Return the last step that a live coordinator has in its log."""
         peer_steps = [peer.status.last_log_step for peer in self._peers.get_live_peers().values()]
         return max([self.access.last_step, *peer_steps])
+
+    def create_index_download(
+        self, first_step: int, on_block: Callable[[memoryview], None]
+    ) -> ObjectDownload:
+        return ObjectDownload(self._reader, ObjectKind.INDEX_BLOCK, first_step, on_block)
 
     def add_committed_records(self, head: int) -> None:
         """Take the commits up to a leader's `head` from the copy of the store. Later ones can be lost."""

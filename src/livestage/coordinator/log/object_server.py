@@ -24,6 +24,7 @@ from livestage.protocol.messages import (
 from livestage.protocol.records import CommitRecord
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage import log_format
+from livestage.storage.batch_index import read_block
 from livestage.storage.log import LOG_DIRECTORY, LogDamageError, LogEntry, LogWriter
 from livestage.storage.log_spool import list_spool_files, locate_spooled_entries
 from livestage.transfer.window import MAX_REQUEST_SIZE
@@ -120,7 +121,7 @@ class ObjectServer:
             send_slice(payload)
         elif key in self._objects:
             send_slice(self._objects[key][0])
-        elif request.offset == 0:
+        elif request.offset == 0 or request.kind is ObjectKind.INDEX_BLOCK:
             self._log.run_read(partial(self._read_object, request), cache_object)
         else:
             self._log.run_read(partial(self._read_range, request), send_range)
@@ -133,6 +134,10 @@ class ObjectServer:
         """A damaged entry raises, so that it is repaired here and the reader uses another source."""
         if (records := _encode_records(request, writer)) is not None:
             return records
+        if request.kind is ObjectKind.INDEX_BLOCK:
+            if not (request.version > 0 and (block := read_block(self._file_system, request.version))):
+                raise InvalidInputError(f"the batch index lacks step {request.version}")
+            return memoryview(block)
         path, extent = self._locate_object(request, writer)
         if request.kind is ObjectKind.BATCH:
             return memoryview(writer.segments.read_entry(request.version).batch)

@@ -143,22 +143,29 @@ class SnapshotKeeper:
                 raise InvalidInputError(
                     f"step = {step}: the log's base snapshot is newer, at step {base_step}"
                 )
-            await self._reserve_base_step(step)
+            request_id = await self._reserve_base_step(step)
             source = str(path.relative_to(self._data_directory))
             target = f"{LOG_DIRECTORY}/{BASE_SNAPSHOT_FILE}"
-            await asyncio.to_thread(publish_file, self._file_system, source, target)
+            try:
+                await asyncio.to_thread(publish_file, self._file_system, source, target)
+            except OSError:
+                if await asyncio.to_thread(path.exists):  # It was not renamed.
+                    await self._reserve_base_step(0, withdrawn_id=request_id)
+                raise
             await await_callback(self._coordinator.trim_log)
         self._context.environment.log_event("log_trimmed", base_step=step)
 
-    async def _reserve_base_step(self, step: int) -> None:
-        """Return once the leader has stored that no rollback discards `step`, now or later."""
-        request, deadline = TrimRequest(secrets.randbits(63), step), time.monotonic() + OPERATION_TIMEOUT_S
+    async def _reserve_base_step(self, step: int, withdrawn_id: int | None = None) -> int:
+        """Return the request's ID once the leader has stored that no rollback discards `step`."""
+        request = TrimRequest(secrets.randbits(63), step, withdrawn_id)
+        deadline = time.monotonic() + OPERATION_TIMEOUT_S
         while (response := self._coordinator.get_node().poll_trim_request(request)) is None:
             if time.monotonic() > deadline:
                 raise UnavailableError(f"no leader has answered the request to trim up to step {step}")
             await asyncio.sleep(TICK_INTERVAL_S)
         if response.refusal is not None:
             raise InvalidInputError(response.refusal)
+        return request.request_id
 
     def _set_storage(self, **changes: Any) -> None:
         self._context.storage = replace(self._context.storage, **changes)
