@@ -4,6 +4,7 @@ import errno
 
 import pytest
 
+from livestage.coordinator.log.replica import SCRUB_PASS_INTERVAL_S
 from livestage.storage.files import BLOCK_SIZE
 from livestage.storage.log import LogReader
 from livestage.storage.log_format import get_segment_path
@@ -36,6 +37,51 @@ def test_unreadable_last_block_is_repaired(coordinator_count: int, is_restarted:
             lambda: block.is_repaired and node.process.machine.node.log.last_step > head, RESUME_LIMIT_S
         )
         assert len(list(LogReader(node.disk).iterate_entries())) > head
+
+
+@pytest.mark.parametrize(
+    ("block_index", "steps_per_segment"),
+    [
+        pytest.param(1, 256, id="newest_segment"),
+        pytest.param(1, 24, id="complete_segment"),
+        pytest.param(
+            -1,
+            256,
+            id="last_block",
+            marks=pytest.mark.xfail(strict=True, reason="no append can share the unreadable last block"),
+        ),
+    ],
+)
+def test_single_coordinator_continues_behind_a_block_that_its_mirror_partly_lacks(
+    block_index: int, steps_per_segment: int
+) -> None:
+    settings = Settings(coordinator_count=1, steps_per_segment=steps_per_segment)
+    with create_simulation(1, settings) as simulation:
+        simulation.warm_up()
+        cluster, path = simulation.cluster, get_segment_path("log", 1)
+        node = cluster.coordinators[0]
+        wait_for_setup(
+            simulation,
+            lambda: (
+                simulation.history.head > 30
+                and (block_index > 0 or node.disk.get_size(path) % BLOCK_SIZE > 3000)
+            ),
+            "several blocks",
+        )
+        cluster.kill_node(node)
+        expected = bytes(node.disk.read(path))
+        block = BadBlock(node.disk, path, range(0, len(expected), BLOCK_SIZE)[block_index])
+        node.disk.write(get_segment_path("log-mirror", 1), block.start + 700, [bytes(900)])
+        cluster.start_node(node)
+        assert simulation.scheduler.run_until(lambda: simulation.history.head > 50, RESUME_LIMIT_S)
+        simulation.scheduler.run_for(SCRUB_PASS_INTERVAL_S + 5)
+        log = node.process.machine.node.log
+        assert 0 < len(log.damaged_steps) <= 9  # A block has parts of at most 9 entries.
+
+        block.is_repaired = True  # The error was transient.
+        assert bytes(node.disk.read(path, 0, len(expected))) == expected
+        assert simulation.scheduler.run_until(lambda: not log.damaged_steps, 2 * SCRUB_PASS_INTERVAL_S)
+        simulation.finish()
 
 
 def test_single_coordinator_repairs_an_unreadable_block_with_a_torn_entry(

@@ -152,6 +152,11 @@ def _encode_header(step: int, record: bytes, batch_size: int) -> bytes:
     return fields + compute_digest(fields)
 
 
+def get_header_step(data: Buffer) -> int:
+    """Return the unchecked step of a header."""
+    return int(_HEADER_FIELDS.unpack_from(data)[2])
+
+
 def decode_header(data: Buffer, step: int) -> EntryHeader:
     if len(data) < HEADER_SIZE:
         raise LogDamageError(step, f"the header has {len(data)} of {HEADER_SIZE} bytes")

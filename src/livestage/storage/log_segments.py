@@ -2,6 +2,8 @@
 
 import contextlib
 import posixpath
+import re
+from collections.abc import Iterator
 
 import msgspec
 
@@ -31,6 +33,8 @@ class LogSegments:
         self._directory = directory
         self._offsets: dict[int, list[int]] = {}
         """For recently used segments, the offsets of the entries found so far."""
+        self._located_offsets: dict[int, int] = {}
+        """By step, the offsets that `locate_next_entry` has found behind damaged headers."""
 
     def list_segment_starts(self) -> list[int]:
         starts = map(log_format.parse_segment_name, self._file_system.list_directory(self._directory))
@@ -122,8 +126,38 @@ class LogSegments:
         except LogDamageError:
             return True
 
+    def locate_next_entry(self, step: int) -> int | None:
+        """Search the segment of `step`, whose header is damaged, for a later intact entry. Return its step.
+
+        That entry and the following ones are then readable. Nothing is written, since a read error can end.
+        """
+        steps = range(step + 1, log_format.get_segment_start(step) + log_format.STEPS_PER_SEGMENT)
+        for offset in self._iterate_magic_offsets(step):
+            with contextlib.suppress(LogDamageError):
+                data = self.read_bytes(step, offset, HEADER_SIZE)
+                if len(data) == HEADER_SIZE and (found_step := log_format.get_header_step(data)) in steps:
+                    header = log_format.decode_header(data, found_step)
+                    data = self.read_bytes(step, offset + HEADER_SIZE, header.entry_size - HEADER_SIZE)
+                    log_format.decode_entry(data, header, found_step)
+                    self._located_offsets[found_step] = offset
+                    return found_step
+        return None
+
+    def _iterate_magic_offsets(self, step: int) -> Iterator[int]:
+        magic, first_offset = log_format.ENTRY_MAGIC, self.find_offset(step)
+        for offset in range(
+            first_offset - first_offset % BLOCK_SIZE, self.get_segment_size(step), BLOCK_SIZE
+        ):
+            try:
+                data = bytes(self.read_bytes(step, offset, BLOCK_SIZE + len(magic) - 1))
+            except LogDamageError:
+                continue
+            yield from (offset + match.start() for match in re.finditer(magic, data))
+
     def _find_entry_offset(self, start: int, index: int) -> int:
-        offsets = self._offsets[start] = self._offsets.pop(start, [0])
+        if located_steps := [step for step in self._located_offsets if start < step <= start + index]:
+            start, index = max(located_steps), start + index - max(located_steps)
+        offsets = self._offsets[start] = self._offsets.pop(start, [self._located_offsets.get(start, 0)])
         if len(self._offsets) > MAX_INDEXED_SEGMENTS:
             del self._offsets[next(iter(self._offsets))]
         while len(offsets) <= index:

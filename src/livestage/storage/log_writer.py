@@ -95,13 +95,23 @@ class LogWriter:
         return header is not None
 
     def skip_damaged_entry(self) -> None:
-        """Continue the log after the entry that follows `last_step`, if its header gives its size."""
+        """Continue the log after the entry that follows `last_step`, or else at the next intact one."""
         step = self.last_step + 1
         if self._has_entry_bytes(step) or (self.repair_header(step) and self._has_entry_bytes(step)):
             if not self._adopt_entry(step):
                 self.last_step, self.last_hash = step, None
             self._sync_segment(step)
             self._adopt_valid_entries()
+        elif (next_step := self.segments.locate_next_entry(step)) is not None:
+            self.last_step, self.last_hash = next_step - 1, None
+            self._adopt_valid_entries()
+
+    def bypass_damaged_header(self, step: int) -> None:
+        """Make the segment's later entries readable, if the header of `step` is the first damaged one."""
+        with contextlib.suppress(LogDamageError):
+            self.segments.find_offset(step)
+            if not self._has_entry_bytes(step):
+                self.segments.locate_next_entry(step)
 
     def repair_metadata(self) -> list[str]:
         """Rewrite the manifest and the trim marker where they are absent or wrong. Return the damage."""

@@ -73,6 +73,8 @@ class LogReplica:
         self._is_writing = self._is_scrubbing = False
         self._write_time = self._scrub_time = 0.0
         self._scrub_step = 1
+        self._searched_steps: set[int] = set()
+        """Damaged in this pass of the scrub. The search for the next entry can read a whole segment."""
 
     def add_records(self, records: Iterable[CommitRecord]) -> None:
         self._log.add_records(records)
@@ -267,8 +269,16 @@ class LogReplica:
                 message = f"{self._context.name} corrected a bit in the header of step {step}"
                 self._context.report_incident("log_repaired", message)
 
+        should_search = step not in self._searched_steps
+        self._searched_steps.add(step)
+
+        def repair_header(writer: LogWriter) -> bool:
+            if not (is_repaired := writer.repair_header(step)) and should_search:
+                writer.bypass_damaged_header(step)
+            return is_repaired
+
         self._is_writing = True
-        self._log.run_operation(lambda writer: writer.repair_header(step), handle_result)
+        self._log.run_operation(repair_header, handle_result)
 
     def _report_problems(self, problems: list[str] | LivestageError) -> None:
         for problem in problems if isinstance(problems, list) else ():
@@ -279,6 +289,7 @@ class LogReplica:
         last_step = min(self._log.last_step, first_step + SCRUB_STEP_COUNT - 1)
         if first_step > last_step:
             self._scrub_step, self._scrub_time = 1, self._context.get_time() + SCRUB_PASS_INTERVAL_S
+            self._searched_steps.clear()
             self._log.run_operation(lambda writer: writer.repair_metadata(), self._report_problems)
             return
 
