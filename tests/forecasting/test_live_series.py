@@ -138,6 +138,7 @@ def test_server_marks_a_forecast_that_became_stale_after_its_refresh(monkeypatch
             assert send_request(port, path) == (200, columns | {"forecasts": rows})
             assert f"livestage_forecast_stale_series {float(is_stale)}" in send_request(port, "/metrics")[1]
         assert send_request(port, "/v1/forecasts")[0] == 400
+        assert send_request(port, "/v1/forecasts?" + f"series={'long-name' * 20}&" * 256)[0] == 404
         assert send_request(port, f"{path}&series=other")[0] == 404
         hosts = ["localhost", f"[::1]:{port}", "[::1]", f"example.invalid:{port}"]
         assert [send_request(port, path, {"Host": host})[0] for host in hosts] == [200, 200, 200, 403]
@@ -153,6 +154,8 @@ def test_server_needs_tls_beyond_loopback_and_can_require_a_client_certificate(t
         ForecastServer("192.0.2.1:8080", None)
     authority = CertificateAuthority.create(tmp_path)
     tls = authority.issue_certificate("forecasts", CertificateRole.WORKER, tmp_path / "server", ["127.0.0.1"])
+    with pytest.raises(InvalidInputError, match="--tls-client-authority"):
+        ForecastServer("192.0.2.1:8080", create_tls_context(tls.certificate, tls.key, None))
     with pytest.raises(InvalidInputError, match="cannot be loaded"):
         create_tls_context(tls.certificate, tls.certificate, None)
     port, context = reserve_port(), ssl.create_default_context(cafile=tls.authority)

@@ -12,6 +12,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from livestage.client import AccessDeniedError, Client, ConflictError, WaitTimeoutError
+from livestage.protocol.api import MAX_INTEGER
 from livestage.protocol.batches import MAX_BATCH_BYTES
 from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
@@ -102,6 +103,15 @@ def test_bad_requests_name_the_field_and_change_nothing(cluster):
         ("POST", "/v1/controls", b'{"kind": "pause", "value": 1}', "value = 1"),
         ("POST", "/v1/recover", b'{"stages": [7]}', "[7]"),
         ("POST", "/v1/revoke", b'{"name": "operator"}', "itself"),
+        *(
+            ("POST", "/v1/predecessors", json.dumps({"predecessor_job_ids": [], **body}).encode(), message)
+            for body, message in [
+                ({"predecessor_sequences": {"a": [2**64]}}, "predecessor_sequences.a.0"),
+                ({"last_batches": [[0, "", 0, "a", 2**64]]}, "last_batches.0.sequence"),
+                ({"last_batches": [[0, "", -(2**64), "a", 1]]}, "last_batches.0.row_count"),
+                ({"last_batches": [[0, "A" * 400, 0, "a", 1]]}, "digests of at most"),
+            ]
+        ),
         ("PUT", "/v1/log/base?step=1", b"not a snapshot", "snapshot"),
     ]:
         status, response = send_request(tls, endpoint, method, path, body)
@@ -201,3 +211,15 @@ def test_invalid_batch_with_an_inherited_sequence_number_is_refused(tmp_path):
         assert client.submit_batch(create_batch(2), "heir", 2) == 0
         with pytest.raises(InvalidInputError, match="safetensors"):
             client.submit_batch(b"garbage", "heir", 2)
+
+
+def test_inherited_sequence_numbers_that_fit_no_transaction_are_refused(tmp_path):
+    def inherit_sequences(request_index):
+        sequences = {f"producer-{request_index}-{index}": (MAX_INTEGER,) * 256 for index in range(40)}
+        cluster.client.inherit_producers(Inheritance(("old",), predecessor_sequences=sequences))
+
+    with LocalCluster(tmp_path, create_job(), 2) as cluster:
+        with pytest.raises(InvalidInputError, match="the inherited sequence numbers take"):
+            for request_index in range(15):
+                inherit_sequences(request_index)
+        assert commit_batches(cluster.client, 1) == 1

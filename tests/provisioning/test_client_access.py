@@ -200,7 +200,7 @@ def test_key_of_a_moved_directory_is_withdrawn_after_an_update(tmp_path, is_reco
         return any(
             entry == format_key_id("w1", certificate.serial_number)
             or is_before_cutoff(entry, "w1", start_time)
-            for entry in (keys.removed if is_removed else keys.replaced)
+            for entry in keys.replaced  # A removed one would stay valid while the new w1 is in a stage.
         )
 
     if is_removed:

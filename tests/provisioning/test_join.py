@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import datetime
+import shutil
 import time
 
 import msgspec
@@ -237,3 +238,37 @@ def test_joined_worker_follows_a_renewal_without_its_token(tmp_path):
         asyncio.run(absent.refresh_files())
         token.unlink()
         asyncio.run(absent.refresh_files())
+
+
+def read_key(data_directory):
+    return (data_directory / "credentials" / "node.pem").read_text().partition("BEGIN PRIVATE KEY")[2]
+
+
+def test_renewal_replaces_a_joined_key_once_also_if_the_response_is_lost(tmp_path, monkeypatch):
+    async def write_no_certificate(name, content):
+        if name == "node.pem":
+            raise OSError("the disk is full")
+        await JoinedWorker._write_file(worker, name, content)
+
+    with start_cluster(tmp_path / "fleet", 1) as cluster:
+        address, directory = cluster.client.config.coordinators[0].api_address, tmp_path / "data"
+        worker = join_fleet(cluster, write_token(cluster, tmp_path / "token"), "joined", directory)
+        (tmp_path / "token").unlink()
+        old_key = read_key(directory)
+        run_command("renew", cluster.directory)
+        asyncio.run(worker.refresh_files())
+        shutil.copytree(directory, tmp_path / "stolen")
+        run_command("renew", cluster.directory)
+        monkeypatch.setattr(worker, "_write_file", write_no_certificate)
+        with pytest.raises(OSError, match="disk is full"):
+            asyncio.run(worker.refresh_files())
+        restarted = JoinedWorker(address, None, "joined", directory)
+        asyncio.run(restarted.refresh_files())
+        assert (new_key := read_key(directory)) not in ("", old_key)
+        with pytest.raises(ConflictError, match="already given it another key"):
+            asyncio.run(JoinedWorker(address, None, "joined", tmp_path / "stolen").refresh_files())
+        for _ in range(2):
+            run_command("renew", cluster.directory)
+            asyncio.run(restarted.refresh_files())
+        assert read_key(directory) == new_key
+        assert not (directory / "credentials" / "next.key").exists()

@@ -71,7 +71,9 @@ def write_forecast(
     ] = None,
     listen: Annotated[
         str | None,
-        typer.Option(metavar="[HOST:]PORT", help="Serve the forecasts. Loopback, unless with TLS."),
+        typer.Option(
+            metavar="[HOST:]PORT", help="Serve the forecasts. Loopback, unless with all TLS options."
+        ),
     ] = None,
     tls_certificate: Annotated[
         Path | None, typer.Option(help="The PEM certificate chain of --listen.")

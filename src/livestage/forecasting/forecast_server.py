@@ -25,6 +25,7 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import split_address
 
 MAX_QUERIED_SERIES = 256
+MAX_REQUEST_LINE_BYTES = MAX_QUERIED_SERIES * 4096
 """The output file has all series."""
 SHUTDOWN_TIMEOUT_S = 1.0
 
@@ -53,10 +54,11 @@ class ForecastServer(Collector):
         self.failure_count = 0
         self._host, self._port = split_address(address if ":" in address else f"127.0.0.1:{address}")
         self._tls_context = tls_context
-        if tls_context is None and not _is_loopback(self._host):
+        checks_clients = tls_context is not None and tls_context.verify_mode == ssl.CERT_REQUIRED
+        if not (checks_clients or _is_loopback(self._host)):
             raise InvalidInputError(
-                f"--listen is {address!r}, which is not a loopback address and so needs --tls-certificate "
-                "and --tls-key"
+                f"--listen is {address!r}, which is not a loopback address and so needs --tls-certificate, "
+                "--tls-key and --tls-client-authority. For other access rules, put a proxy before loopback"
             )
 
     @contextlib.contextmanager
@@ -66,7 +68,12 @@ class ForecastServer(Collector):
         application.add_routes(
             [web.get("/v1/forecasts", self._get_forecasts), web.get("/metrics", self._get_metrics)]
         )
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
+        runner = web.AppRunner(
+            application,
+            access_log=None,
+            max_line_size=MAX_REQUEST_LINE_BYTES,
+            shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+        )
         with contextlib.ExitStack() as stack:
             loop = stack.enter_context(contextlib.closing(asyncio.new_event_loop()))
             loop.run_until_complete(runner.setup())

@@ -137,14 +137,18 @@ class TokenRequest(_Request, frozen=True):
 class JoinRequest(_Request, frozen=True):
     public_key: bytes
     name: NodeName
+    next_public_key: bytes | None = None
+    """Replaces the worker's own `public_key`, after a response with `needs_new_key`."""
 
 
 class CertificateResponse(Struct, frozen=True):
     authorities: str
     """In PEM, as is `chain`."""
     chain: str | None
-    """The certificate, then its issuer's. `None` if the sender's own certificate is current."""
+    """The certificate, then its issuer's. `None` if the request needs no new certificate, or another key."""
     coordinators: tuple[CoordinatorEndpoint, ...]
+    needs_new_key: bool = False
+    """A renewal has replaced the sender's authority, and the new one certifies no earlier key."""
 
 
 class ControlRequest(OrderedRequest, frozen=True):

@@ -12,6 +12,8 @@ MAX_INHERITED_BATCHES = 48
 MAX_INHERITED_CURSORS = 8
 """Per request, so that they fit into `MAX_JSON_BODY_BYTES` even if JSON escapes every character."""
 MAX_PREDECESSOR_COUNT = 256
+_MAX_DIGEST_BYTES = 32
+_MAX_NAME_LENGTH = 256
 
 _PredecessorSequences = Annotated[
     tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=MAX_PREDECESSOR_COUNT)
@@ -31,6 +33,14 @@ class Inheritance(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     """By producer, as in `InheritedProducer`."""
     cursors: Annotated[dict[str, str], Meta(max_length=MAX_INHERITED_CURSORS)] = {}
     """By producer, that of its last batch in `last_batches`."""
+
+    def __post_init__(self) -> None:
+        for batch in self.last_batches:
+            if len(batch.batch_digest) > _MAX_DIGEST_BYTES or len(batch.origin.producer) > _MAX_NAME_LENGTH:
+                raise ValueError(
+                    f"last_batches: expected digests of at most {_MAX_DIGEST_BYTES} bytes, and producer "
+                    f"names of at most {_MAX_NAME_LENGTH} characters"
+                )
 
 
 class InheritedProducer(Struct, frozen=True, array_like=True):

@@ -162,7 +162,8 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
             f"coordinators differs from {previous_name} in its only entry: add another one first"
         )
     credentials = list_credentials(directory, fleet)
-    if unknown_names := set(reissued_names) - {credential.name for credential in credentials}:
+    fleet_names = {credential.name for credential in credentials}
+    if unknown_names := set(reissued_names) - fleet_names:
         raise InvalidInputError(f"reissue = {sorted(unknown_names)}: not a node or operator of the fleet")
     manifest = load_manifest(directory / MANIFEST_NAME)
     writer = _NodeWriter(directory, manifest, fleet)
@@ -184,7 +185,7 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
                 load_authority(directory / credential.authority_name).check_validity()
         record_key_ids(directory, list_credentials(directory, previous))
         record_key_hosts(directory, set(previous.coordinators) - set(fleet.coordinators))
-        withdraw_credentials(directory, replaced, removed)
+        withdraw_credentials(directory, replaced, removed, fleet_names)
         revoke_etcd_keys(directory, [item.name for item in replaced])
         for name in added_names.intersection(worker.name for worker in fleet.workers):
             _delete_coordinator_files(directory / "nodes" / name)

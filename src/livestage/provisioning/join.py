@@ -46,6 +46,8 @@ _DIRECTORY_NAME = "credentials"
 _AUTHORITY_NAME = "authority.crt"
 _CREDENTIALS_NAME = "node.pem"
 """The certificates and the key, so that they change at once. A first join writes it last."""
+_NEXT_KEY_NAME = "next.key"
+"""During a renewal. The leader certifies only one new key, so it must survive a lost response and a crash."""
 _MANIFEST_NAME = "manifest.json"
 _COORDINATORS_NAME = "coordinators.json"
 _FINAL_ERRORS = {
@@ -134,10 +136,13 @@ class JoinedWorker:
 
     async def refresh_files(self) -> None:
         """Follow a renewal. Use the token only if the worker's own certificate is refused."""
-        key = serialization.load_pem_private_key(Path(self._tls.key).read_bytes(), None)
-        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        key, next_key_path = _read_key(Path(self._tls.key)), self._directory / _NEXT_KEY_NAME
         try:
-            await self._request_files(self._tls, key)
+            if await self._request_files(self._tls, key):
+                if not next_key_path.exists():
+                    await self._write_file(_NEXT_KEY_NAME, encode_key(create_key()))
+                await self._request_files(self._tls, key, _read_key(next_key_path))
+            next_key_path.unlink(missing_ok=True)
         except (AccessDeniedError, ConflictError) as error:
             try:
                 await self._join_with_token()
@@ -169,10 +174,18 @@ class JoinedWorker:
                 )
             await self._write_file(_MANIFEST_NAME, encode_manifest(manifest))
             await self._request_files(tls, self._new_key)
+        (self._directory / _NEXT_KEY_NAME).unlink(missing_ok=True)
         self._new_key = create_key()
 
-    async def _request_files(self, tls: TlsConfig, key: ec.EllipticCurvePrivateKey) -> None:
-        body = msgspec.json.encode(JoinRequest(encode_public_key(key), self._name))
+    async def _request_files(
+        self,
+        tls: TlsConfig,
+        key: ec.EllipticCurvePrivateKey,
+        next_key: ec.EllipticCurvePrivateKey | None = None,
+    ) -> bool:
+        """Return whether the request must be repeated with a `next_key`."""
+        next_public_key = None if next_key is None else encode_public_key(next_key)
+        body = msgspec.json.encode(JoinRequest(encode_public_key(key), self._name, next_public_key))
         response = await self._send_request(tls, "POST", "/v1/join", body, CertificateResponse)
         self._addresses += [
             item.api_address for item in response.coordinators if item.api_address not in self._addresses
@@ -180,7 +193,8 @@ class JoinedWorker:
         await self._write_file(_COORDINATORS_NAME, msgspec.json.encode(response.coordinators))
         await self._write_file(_AUTHORITY_NAME, response.authorities.encode())
         if response.chain is not None:
-            await self._write_file(_CREDENTIALS_NAME, response.chain.encode() + encode_key(key))
+            await self._write_file(_CREDENTIALS_NAME, response.chain.encode() + encode_key(next_key or key))
+        return response.needs_new_key
 
     async def _write_file(self, name: str, content: bytes) -> None:
         path = self._directory / name
@@ -261,6 +275,12 @@ def load_own_client_config(data_directory: Path) -> tuple[str, ClientConfig] | N
         return None
     config = ClientConfig(tls=_get_tls_paths(directory), coordinators=_read_coordinators(directory))
     return get_certificate_name((directory / _CREDENTIALS_NAME).read_bytes()), config
+
+
+def _read_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(path.read_bytes(), None)
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key
 
 
 def _read_coordinators(directory: Path) -> tuple[CoordinatorEndpoint, ...]:

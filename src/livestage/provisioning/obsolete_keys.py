@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Container
 from pathlib import Path
 
 from livestage.protocol.config_files import load_config, save_config
@@ -27,13 +27,18 @@ _KEY_IDS_PATH = f"{AUTHORITY_DIRECTORY}/key-ids.toml"
 
 
 def withdraw_credentials(
-    directory: Path, replaced: Collection[Credential], removed: Collection[Credential]
+    directory: Path, replaced: Collection[Credential], removed: Collection[Credential], names: Container[str]
 ) -> None:
-    """Record the key ids durably. Call it before the certificates are overwritten."""
+    """Record the key ids durably. Call it before the certificates are overwritten.
+
+    `names` are those of the new fleet. A removed key with one of them has a successor, and so is replaced.
+    """
     previous = _load_obsolete_keys(directory)
+    removed_ids = _add_key_ids(directory, previous.removed, removed)
+    reused_ids = [key_id for key_id in removed_ids if get_revoked_name(key_id) in names]
     keys = ObsoleteKeys(
-        _add_key_ids(directory, previous.replaced, replaced),
-        _add_key_ids(directory, previous.removed, removed),
+        _add_key_ids(directory, (*previous.replaced, *reused_ids), replaced),
+        tuple(key_id for key_id in removed_ids if key_id not in reused_ids),
     )
     if keys != previous:
         _save_obsolete_keys(directory, keys)

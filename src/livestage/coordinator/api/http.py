@@ -1,8 +1,9 @@
 """Bounded request parsing, and the mapping of errors to responses."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from contextvars import ContextVar
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -14,6 +15,7 @@ from livestage.protocol.api import ErrorCode, ErrorResponse
 from livestage.protocol.config_files import convert_document, format_value, split_validation_error
 from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.errors import InvalidInputError, LivestageError
+from livestage.protocol.job import JobManifest
 
 T = TypeVar("T")
 
@@ -123,14 +125,32 @@ async def parse_json_body(request: web.Request, body_type: type[T]) -> T:
         document = msgspec.json.decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"request: invalid JSON: {error}") from None
-    return convert_document(document, body_type, "request")
+    parsed = convert_document(document, body_type, "request")
+    _check_integers(parsed, "request")
+    return parsed
+
+
+def _check_integers(value: object, path: str) -> None:
+    """Messages and the store have 64-bit integers. A manifest, with the user's `options`, stays JSON."""
+    items: Iterable[tuple[object, object]] = ()
+    match value:
+        case int() if abs(value) > api.MAX_INTEGER:
+            raise InvalidInputError(f"{path} = {format_value(value)}: the limit is {api.MAX_INTEGER}")
+        case msgspec.Struct() if not isinstance(value, JobManifest):
+            items = msgspec.structs.asdict(value).items()
+        case dict():
+            items = value.items()
+        case list() | tuple():
+            items = enumerate(value)
+    for key, item in items:
+        _check_integers(item, f"{path}.{key}")
 
 
 async def await_callback(start: Callable[[errors.ResultCallback[T]], None]) -> T:
     """Run a coordinator method that takes a callback, and return its result or raise its error."""
     repeat_authorization()
     future: asyncio.Future[T | LivestageError] = asyncio.get_running_loop().create_future()
-    start(lambda result: None if future.done() else future.set_result(result))
+    start(partial(_set_first_result, future))
     try:
         async with asyncio.timeout(OPERATION_TIMEOUT_S):
             result = await future
@@ -138,6 +158,15 @@ async def await_callback(start: Callable[[errors.ResultCallback[T]], None]) -> T
         raise errors.UnavailableError(
             f"the coordinators and the metadata store gave no result within {OPERATION_TIMEOUT_S} s"
         ) from None
-    if isinstance(result, LivestageError):
-        raise result
-    return result
+    if not isinstance(result, LivestageError):
+        return result
+    # The traceback's frames have the request's body. A reference cycle would keep it until a collection.
+    try:
+        raise result.with_traceback(None)
+    finally:
+        del result, future
+
+
+def _set_first_result(future: "asyncio.Future[T]", result: T) -> None:
+    if not future.done():
+        future.set_result(result)

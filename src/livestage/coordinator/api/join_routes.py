@@ -57,17 +57,23 @@ class JoinRoutes:
         if not self._coordinator.is_leader:
             raise NotLeaderError(self._coordinator.get_leader())
         issuer = self._load_issuer()
+        issuer_name = tuple((("commonName", item.value),) for item in issuer.certificate.subject)
+        renewed_key_id = None
+        if not is_token and peer["issuer"] != issuer_name:
+            if body.next_public_key is None or decode_public_key(body.next_public_key) == public_key:
+                return self._create_response(issuer, None, needs_new_key=True)
+            renewed_key_id = format_key_id(body.name, serial_number)
+            public_key = decode_public_key(body.next_public_key)
         config = await self._read_config() if is_token else self._coordinator.context.config
         enrollment = EnrollmentRequest(
             body.name,
-            format_key_id(body.name, serial_number),
+            format_key_id(body.name, compute_serial_number(public_key)),
             sender if is_token else None,
             is_listed=body.name in (*config.workers, *config.clients),
+            renewed_key_id=renewed_key_id,
         )
         await await_callback(partial(self._coordinator.enroll_worker, enrollment))
-        if not is_token and peer["issuer"] == tuple(
-            (("commonName", item.value),) for item in issuer.certificate.subject
-        ):
+        if not is_token and renewed_key_id is None:
             return self._create_response(issuer, None)
         return self._create_response(issuer, issuer.sign_key(public_key, body.name, CertificateRole.WORKER))
 
@@ -92,12 +98,12 @@ class JoinRoutes:
             ) from None
 
     def _create_response(
-        self, issuer: CertificateAuthority, certificate: x509.Certificate | None
+        self, issuer: CertificateAuthority, certificate: x509.Certificate | None, needs_new_key: bool = False
     ) -> web.Response:
         chain = (
             None if certificate is None else encode_certificates([certificate, issuer.certificate]).decode()
         )
         endpoints = self._coordinator.coordinator_set.endpoints
         return create_json_response(
-            api.CertificateResponse(issuer.encode_trusted().decode(), chain, endpoints)
+            api.CertificateResponse(issuer.encode_trusted().decode(), chain, endpoints, needs_new_key)
         )

@@ -71,8 +71,9 @@ class RevocationWatcher:
         stored = set(self._coordinator.get_node().revocations.enforced.entries)
         removed = [key_id for key_id in self._keys.removed if key_id not in stored]
         if removed:
-            members = self._coordinator.get_node().copy.get_state().members
-            active_names = {member.name for member in members if member.stage is not None}
+            state = self._coordinator.get_node().copy.get_state()
+            active_names = {member.name for member in state.members if member.stage is not None}
+            active_names -= state.settings.joined_keys.keys()  # Those members have other keys.
             active_names.update(endpoint.name for endpoint in self._coordinator.coordinator_set.endpoints)
             removed = [key_id for key_id in removed if get_revoked_name(key_id) not in active_names]
         return [*(key_id for key_id in self._keys.replaced if key_id not in stored), *removed]

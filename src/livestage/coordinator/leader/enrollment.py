@@ -22,6 +22,11 @@ class EnrollmentRequest(NamedTuple):
     """
     is_listed: bool
     """Whether a worker or a client of the fleet file has `name`."""
+    renewed_key_id: str | None = None
+    """The sender's key, if `key_id` replaces it in a renewal. It ends with its authority, and is not revoked.
+
+    So the sender can repeat the request, and a renewal does not lengthen the revocation list.
+    """
 
 
 def request_enrollment(request: EnrollmentRequest, leader: Leader, callback: ResultCallback[None]) -> None:
@@ -32,12 +37,15 @@ def request_enrollment(request: EnrollmentRequest, leader: Leader, callback: Res
         previous = settings.joined_keys.get(request.name)
         if refusal is None and previous != request.key_id:
             keys = {name: key for name, key in settings.joined_keys.items() if name not in settings.revoked}
-            revoked = settings.revoked if previous is None else tuple(sorted({*settings.revoked, previous}))
+            obsolete = () if previous is None or previous == request.renewed_key_id else (previous,)
+            revoked = tuple(sorted({*settings.revoked, *obsolete}))
             add_settings(
                 draft, leader.state, joined_keys=keys | {request.name: request.key_id}, revoked=revoked
             )
             message = f"{request.name} joined with {request.token or 'its certificate'}"
-            message += "" if previous is None else ", which revoked its previous key"
+            message += ", which revoked its previous key" if obsolete else ""
+            if request.renewed_key_id is not None:
+                message = f"{request.name} replaced its key in a renewal"
             draft.on_applied.append(partial(leader.context.report_incident, "control", message))
         error = None if refusal is None else ConflictError(f"name = {request.name!r}: {refusal}")
         draft.on_applied.append(partial(callback, error))
@@ -66,6 +74,8 @@ def _find_refusal(request: EnrollmentRequest, leader: Leader) -> str | None:
         )
     if request.token and (name in leader.fleet.registrations or (worker is not None and worker.is_live)):
         return "a live worker has it. Stop that worker, or choose another name"
+    if request.renewed_key_id is not None and previous is not None:
+        return None if previous == request.renewed_key_id else "a renewal has already given it another key"
     if previous is not None and len(settings.revoked) >= MAX_REVOKED_COUNT:
         return f"it has joined before, and {MAX_REVOKED_COUNT} keys are revoked, the limit. Choose a new name"
     if previous is None and len(settings.joined_keys.keys() - set(settings.revoked)) >= MAX_WORKER_COUNT:

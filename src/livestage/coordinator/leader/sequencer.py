@@ -32,6 +32,7 @@ from livestage.coordinator.transactions import Draft, TransactionWriter
 from livestage.protocol.digests import compute_secure_digest
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.inheritance import Inheritance, InheritedProducer, create_inherited_batch
+from livestage.protocol.metadata import MAX_TRANSACTION_BYTES
 from livestage.protocol.origins import ImportedSource, Origin
 from livestage.protocol.records import EMPTY_BATCH, BatchRecord, CommitRecord
 from livestage.protocol.replication import BatchStored, FetchBatch, StoreBatch
@@ -43,6 +44,8 @@ MAX_PENDING_BYTES = 512 << 20
 MAX_PRODUCER_COUNT = 4096
 MAX_BATCHES_PER_TRANSACTION = 24
 MAX_ARCHIVED_PER_TRANSACTION = 48
+MAX_INHERITANCE_BYTES = MAX_TRANSACTION_BYTES // 2
+"""Of one request's writes, which include all `inherited_producers`."""
 MAX_REQUESTS_PER_BATCH = 4
 """A producer repeats a request that timed out, so only the newest ones still have a recipient."""
 _RESERVED_MESSAGE = "the next step is reserved for a pending rollback"
@@ -74,6 +77,10 @@ def create_batch_conflict(
         f"sequence {sequence} of producer {producer!r} was accepted for step {step} with a different batch",
         last_sequence,
     )
+
+
+def _count_put_bytes(puts: dict[str, bytes]) -> int:
+    return sum(len(key) + len(value) for key, value in puts.items())
 
 
 class Sequencer:
@@ -353,12 +360,23 @@ class Sequencer:
             inherited[name] = replace(
                 inherited.get(name, InheritedProducer()), predecessor_sequences=sequences
             )
+        puts = {
+            schema.get_producer_key(name): schema.encode_producer(batch, inheritance.cursors.get(name))
+            for name, batch in batches.items()
+        }
+        puts[schema.PREDECESSORS_KEY] = encode_value(job_ids)
+        puts[schema.INHERITED_PRODUCERS_KEY] = encode_value(inherited)
+        if (size := _count_put_bytes(puts)) > MAX_INHERITANCE_BYTES:
+            del self._inheritances[0]
+            message = (
+                f"the inherited sequence numbers take {size} bytes; the limit is {MAX_INHERITANCE_BYTES}"
+            )
+            draft.on_applied.append(partial(callback, InvalidInputError(message)))
+            return
+        if _count_put_bytes(draft.puts) > MAX_INHERITANCE_BYTES // 2:
+            return  # It joins the next transaction.
         draft.counters[schema.SETTINGS_VERSION_KEY] = state.counters[schema.SETTINGS_VERSION_KEY] + 1
-        draft.puts[schema.PREDECESSORS_KEY] = encode_value(job_ids)
-        draft.puts[schema.INHERITED_PRODUCERS_KEY] = encode_value(inherited)
-        for name, batch in batches.items():
-            value = schema.encode_producer(batch, inheritance.cursors.get(name))
-            draft.puts[schema.get_producer_key(name)] = value
+        draft.puts |= puts
 
         def apply_inheritance() -> None:
             del self._inheritances[0]
