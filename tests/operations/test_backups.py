@@ -5,6 +5,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+from collections import defaultdict
 from types import SimpleNamespace
 
 import pytest
@@ -13,7 +14,8 @@ from msgspec.structs import replace
 from livestage.backup import catalog
 from livestage.backup.creation import IncompleteBackupError, create_backup
 from livestage.backup.locations import BucketLocation, DirectoryLocation
-from livestage.backup.restoration import extract_log
+from livestage.backup.restoration import extract_log, restore_backup
+from livestage.client import Client, ConflictError
 from livestage.coordinator.schema import StoredState
 from livestage.protocol.batches import decode_batch
 from livestage.protocol.config_files import save_config
@@ -21,7 +23,7 @@ from livestage.protocol.errors import CorruptDataError, InvalidInputError
 from livestage.protocol.job import JobConfig
 from livestage.provisioning.join import JoinedWorker
 from livestage.storage.log import LogReader
-from livestage.storage.log_format import STEPS_PER_SEGMENT, TRIM_MARGIN_STEPS
+from livestage.storage.log_format import STEPS_PER_SEGMENT, TRIM_MARGIN_STEPS, get_segment_path
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import ROOT, build_command, read_json, run_command
 from tests.feed.s3_server import requires_s3, run_s3_server
@@ -152,6 +154,28 @@ def test_restore_refuses_newer_workers_and_damage_and_can_be_repeated(tmp_path):
         assert read_json("restore", url, "--number", 1, cluster=cluster)["step"] == 2
         assert commit_batches(cluster.client, 1) == 3
         assert "use another URL" in run_command("backup", url, cluster=cluster, exit_code=1).stderr
+
+
+def test_restore_needs_every_running_coordinator_and_gives_a_majority_the_log(tmp_path, monkeypatch):
+    location = DirectoryLocation(tmp_path / "backups")
+    with LocalCluster(tmp_path / "cluster", create_job(), 2, coordinator_count=3) as cluster:
+        client, uploaded_paths = cluster.client, defaultdict(list)
+        commit_batches(client, 2)
+        backup = create_backup(client, location, keep_count=1).backup
+        cluster.restart_with_empty_disks()
+        outdated_config = replace(client.config, coordinators=client.config.coordinators[:1])
+        with Client(outdated_config) as outdated, pytest.raises(ConflictError, match=r"client\.toml lacks"):
+            restore_backup(outdated, location, backup)
+
+        def record_installation(name, request):
+            uploaded_paths[name] += request.paths
+            Client.install_backup(client, name, request)
+
+        monkeypatch.setattr(client, "install_backup", record_installation)
+        restore_backup(client, location, backup)
+        assert sum(get_segment_path("log", 1) in paths for paths in uploaded_paths.values()) == 2
+        cluster.kill_node(next(iter(uploaded_paths)))
+        assert commit_batches(client, 1) == 3
 
 
 def test_restore_keeps_the_keys_that_joined_on_the_empty_disks(tmp_path):

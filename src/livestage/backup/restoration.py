@@ -2,7 +2,7 @@
 
     check -> prepare -> upload -> install -> recover
 
-One coordinator gets the log, from which the others refill theirs. All get the metadata store.
+A majority of the coordinators gets the log, and the others refill theirs. All get the metadata store.
 """
 
 import contextlib
@@ -25,7 +25,7 @@ from livestage.coordinator.consensus.lineage import AbandonedTerm
 from livestage.coordinator.snapshots.directory import SNAPSHOT_DIRECTORY
 from livestage.protocol.backups import RestoreReport, RestoreRequest
 from livestage.protocol.coordinator_set import CoordinatorSet
-from livestage.protocol.errors import CorruptDataError, InvalidInputError
+from livestage.protocol.errors import CorruptDataError, InvalidInputError, LivestageError
 from livestage.protocol.manifest_file import CopyRecord, encode_manifest
 from livestage.protocol.messages import Role
 from livestage.protocol.text import format_names
@@ -52,6 +52,7 @@ def restore_backup(
     from livestage.replay.recovery import recover_stages
 
     reports, absent_workers = _wait_for_nodes(client, backup)
+    _check_unlisted_coordinators(client, backup, reports)
     if not any(report.is_empty for report in reports.values()):
         with contextlib.suppress(UnavailableError):
             if (status := client.get_status(LEADER_TIMEOUT_S)).halt is None and all(
@@ -65,20 +66,18 @@ def restore_backup(
         if snapshot is not None:
             on_progress("Downloading the snapshot", 0, 1)
             catalog.download_files(location, [snapshot], snapshot_path := directory / "snapshot.safetensors")
-        target = max(reports, key=lambda name: reports[name].has_log and backup.record.step > 0)
-        paths = []
-        if not (reports[target].has_log and backup.record.step > 0):
-            for path, source in _iterate_files(
-                location, backup, directory / "file", snapshot_path, on_progress
-            ):
+        targets, paths = _select_upload_targets(backup, reports), []
+        files = _iterate_files(location, backup, directory / "file", snapshot_path, on_progress)
+        for path, source in files if targets else ():
+            for target in targets:
                 with source.open("rb") as file:
                     client.upload_restored_file(target, path, file, catalog.compute_file_digest(file))
-                paths.append(path)
+            paths.append(path)
         on_progress("Starting the coordinators", 0, 1)
         reports = _collect_reports(client, backup, "check", list(reports))
         values = _create_values(client, backup, reports)
-        for name in sorted(reports, key=lambda name: name != target):
-            client.install_backup(name, RestoreRequest(values, tuple(paths) if name == target else ()))
+        for name in sorted(reports, key=lambda name: name not in targets):
+            client.install_backup(name, RestoreRequest(values, tuple(paths) if name in targets else ()))
         _collect_reports(client, backup, "check", list(reports))  # Each answers once it has restarted.
         for name in reports:
             client.override_start(name)
@@ -176,6 +175,31 @@ def _collect_reports(client: Client, backup: Backup, action: str, names: list[st
             "can. To give up their data, stop those nodes, rename their data directories, and start them"
         )
     return reports
+
+
+def _select_upload_targets(backup: Backup, reports: Reports) -> list[str]:
+    """With the log on a majority, the restored job survives a crash before any refill has ended."""
+    log_count = sum(report.has_log and backup.record.step > 0 for report in reports.values())
+    empty_names = [name for name, report in reports.items() if report.is_empty]
+    missing_count = max(0, len(reports) // 2 + 1 - log_count)
+    return empty_names[:missing_count] or ([] if log_count else list(reports)[:1])
+
+
+def _check_unlisted_coordinators(client: Client, backup: Backup, reports: Reports) -> None:
+    """The job gets the client's coordinators. Another that is known was removed, unless it still answers."""
+    stored = schema.decode_value(backup.values, schema.COORDINATORS_KEY, CoordinatorSet, CoordinatorSet())
+    known = {*stored.endpoints}.union(*(report.coordinators for report in reports.values()))
+    running_names = set()
+    for endpoint in (endpoint for endpoint in known if endpoint.name not in reports):
+        config = replace(client.config, coordinators=(endpoint,))
+        with contextlib.suppress(LivestageError), Client(config, TIMEOUTS.demotion_s) as other_client:
+            other_client.assess_restore(endpoint.name, "check", RestoreRequest(backup.values))
+            running_names.add(endpoint.name)
+    if running_names:
+        raise ConflictError(
+            f"client.toml lacks the running coordinators {format_names(sorted(running_names))}, which the "
+            "restore would remove from the job. Use the current client.toml, or stop each removed coordinator"
+        )
 
 
 def _wait_for_nodes(client: Client, backup: Backup) -> tuple[Reports, list[str]]:
