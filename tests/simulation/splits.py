@@ -111,6 +111,7 @@ class SplitCommand:
             self._process.set_address(name, self._cluster.get_address(name))
             offer = SplitOffer(request.attempt_id, request.held_step, stage, request.state_digests[stage])
             self._process.send(name, offer)
+        self._request = replace(request, stalled_workers=self._server.list_stalled_workers())
         delay_s = self._simulation.random.uniform(0, POLL_INTERVAL_S)
         self._cluster.scheduler.call_later(delay_s / 10, self._enter_phase, "offered", names)
         self._await_first_image(names, self._cluster.scheduler.now + POLL_INTERVAL_S)

@@ -113,6 +113,7 @@ def _serve_images(
             if not progress.assignments.keys() <= peer.addresses.keys():
                 peer.update_addresses(client.get_status())
             request_count = peer.call(partial(send_offers, progress.assignments))
+            request = replace(request, stalled_workers=peer.call(server.list_stalled_workers))
             on_progress("Storing the new stages", progress.staged_count, QUORUM_SIZE * len(images))
             if (request_count, progress.staged_count) != activity:
                 activity, activity_time = (request_count, progress.staged_count), time.monotonic()

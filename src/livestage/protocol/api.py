@@ -173,6 +173,8 @@ class RevisionRequest(_Request, frozen=True):
     state_digests: tuple[bytes, ...] = ()
     is_cancelled: bool = False
     """These three are for a new split: the step of an earlier response, and that step's new images."""
+    stalled_workers: tuple[str, ...] = ()
+    """The assigned workers whose download of a new stage has stopped, or has not started."""
 
 
 class RevisionProgress(Struct, frozen=True):

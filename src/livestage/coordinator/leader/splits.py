@@ -8,6 +8,7 @@ transaction then stores the commit record, the revision and the membership. The 
 leader's memory, so after any failure the holders run the step as a skipped one.
 """
 
+import itertools
 from collections import Counter
 from collections.abc import Callable
 
@@ -91,7 +92,7 @@ class Splits:
         )
         try:
             self._check_job(attempt, request.held_step)
-            assignments = self._assign_workers(attempt)
+            assignments = self._assign_workers(attempt, set(request.stalled_workers))
         except ConflictError:
             revisions.proposal = None
             raise
@@ -178,8 +179,11 @@ class Splits:
             and not has_disk_problem(report)
         )
 
-    def _assign_workers(self, attempt: _Attempt) -> dict[str, int]:
-        """Give each stage two usable servers, from the hosts with the most, and in two zones if possible."""
+    def _assign_workers(self, attempt: _Attempt, stalled_names: set[str]) -> dict[str, int]:
+        """Give each stage two usable servers, from the hosts with the most, and in two zones if possible.
+
+        Servers that remain then join the stages of `stalled_names`. The first two images of a stage commit.
+        """
         workers, revoked = self._fleet.workers, self._state.settings.revoked
         addresses = (worker.member.address for name, worker in workers.items() if name not in revoked)
         needs_two_hosts = has_hosts_for_quorums(addresses, attempt.stage_count)
@@ -196,14 +200,16 @@ class Splits:
                 assigned[stage].append(name)
         free = sorted(hosts.keys() - attempt.stages.keys())
         free_counts = Counter(hosts[name] for name in free)
-        for stage, names in enumerate(assigned):
-            while len(names) < QUORUM_SIZE:
+        for ignored_names, (stage, names) in itertools.product((set(), stalled_names), enumerate(assigned)):
+            while len(set(names) - ignored_names) < QUORUM_SIZE:
                 zones = {workers[name].member.zone for name in names}
                 chosen = max(
                     (name for name in free if hosts[name] not in map(hosts.get, names)),
                     key=lambda name: (free_counts[hosts[name]], workers[name].member.zone not in zones),
                     default=None,
                 )
+                if chosen is None and len(names) >= QUORUM_SIZE:
+                    break
                 if chosen is None:
                     raise ConflictError(
                         f"stage_count = {attempt.stage_count} needs {QUORUM_SIZE} servers for each stage, "
