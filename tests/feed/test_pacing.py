@@ -56,3 +56,10 @@ def test_pacing_is_refused_where_it_cannot_apply(trial):
     with pytest.raises(InvalidInputError, match="windows of series"):
         trial.run_feed(steps_per_second=1)
     assert "with --follow" in run_command("feed", trial.spool, "--steps-per-second", 1, exit_code=1).stderr
+
+
+def test_pacing_pauses_only_after_three_of_the_series_intervals(trial, clock):
+    rows = "".join(f"{1_700_000_000 + 3600 * index},{index * index % 101}\n" for index in range(100))
+    append_text(trial.spool / "a.csv", "time,load\n" + rows)
+    notices = follow_spool(trial, clock, 0.001, [1000] * 13)
+    assert len(trial.cluster.batches) == 11 and sum("for 10800 s" in notice for notice in notices) == 1

@@ -57,6 +57,9 @@ def test_overlapping_exports_with_revised_last_rows_are_one_series(tmp_path):
     assert [len(series.values) for series in load_series(tmp_path)] == [864] * 8
     rows = [(format_time(index), "a", compute_traffic(index, 50)) for index in range(100)]
     write_table(tmp_path / "other.csv", "time,cell,kbps", rows)
+    assert [series.name for series in load_series(tmp_path)] == [f"{cell}/kbps" for cell in "bcdefgh"]
+    rows = [(time, cell, value) for time, _, value in rows for cell in "abcde"]
+    write_table(tmp_path / "other.csv", "time,cell,kbps", rows)
     with pytest.raises(InvalidInputError, match="--id-column file"):
         load_series(tmp_path)
 

@@ -64,12 +64,12 @@ def test_late_id_is_never_averaged_with_one_poll_per_run(trial, other_count, del
     assert list_drawn_values(batcher) == list(map(compute_traffic, range(index + 1)))
 
 
-def test_single_revised_row_is_averaged_once_later_rows_have_no_collision(trial):
+def test_single_revised_row_is_used_once_later_rows_have_no_collision(trial):
     revised = format_rows([(format_time(99), "north", compute_traffic(99) + 100)])
     assert list_drawn_values(feed_poll(trial, revised)) == list(map(compute_traffic, range(99)))
     batcher = feed_poll(trial, "".join(format_poll(index, 0) for index in range(100, 148)))
     assert list_drawn_values(batcher) == pytest.approx(
-        [compute_traffic(i) + 50 * (i == 99) for i in range(148)]
+        [compute_traffic(i) + 100 * (i == 99) for i in range(148)]
     )
 
 

@@ -181,3 +181,40 @@ def test_forecasts_divide_the_horizon_and_quantiles_are_scored(start_tracker):
 def test_follow_refuses_the_options_of_fixed_batches(tmp_path):
     result = run_command("validate", tmp_path, "--follow", "--train-fraction", 0.8, exit_code=1)
     assert "--train-fraction needs fixed batches, and so no --follow" in result.stderr
+
+
+def append_row(fleet, value):
+    with fleet.path.open("a") as file:
+        file.write(f"{1_700_000_000 + 3600 * fleet.slot_count},{value}\n")
+    fleet.slot_count += 1
+
+
+@pytest.mark.parametrize("factor", [100, 1e6])
+def test_errors_beyond_the_limit_of_a_batch_are_not_clipped(start_tracker, factor):
+    fleet, score_values = start_tracker(2000, horizon=4)
+    append_row(fleet, value := factor * compute_values(2000))
+    history = compute_values(np.arange(1992, 2000))
+    expected = (value - history[-1]) / np.abs(history - history.mean()).mean()
+    metrics = score_values(0).metrics
+    assert metrics["last_value_mae"] == pytest.approx(expected) and expected > 1000
+    assert metrics["mae"] == pytest.approx(expected - NORMALIZED_FORECAST)
+
+
+def test_constant_history_has_no_score(start_tracker):
+    fleet, score_values = start_tracker(2000, horizon=4)
+    for _ in range(8):
+        append_row(fleet, 0)
+    score_values(0)
+    assert score_values(1) is None
+
+
+def test_value_that_can_still_be_corrected_is_scored_once_another_follows(start_tracker):
+    fleet, score_values = start_tracker(2000, horizon=4)
+    fleet.slot_count -= 1
+    append_row(fleet, compute_values(1999) + 1)
+    append_row(fleet, 1e9)
+    assert score_values(0) is None
+    fleet.slot_count -= 1
+    assert score_values(1) is None
+    result = score_values(1)
+    assert result.row_count == 1 and result.metrics["mae"] < 10

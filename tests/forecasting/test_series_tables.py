@@ -272,8 +272,8 @@ def test_influx_1_export_has_a_series_per_tag_set(tmp_path):
 
 def test_stated_interval_averages_faster_polls(tmp_path):
     (series,) = load_text(tmp_path, CLEAN, interval=3 * 3600)
-    assert (series.interval_s, series.slot_count) == (3 * 3600, 25)
-    assert series.values[1] == VALUES[3]
+    assert (series.interval_s, series.slot_count) == (3 * 3600, 24)
+    assert series.values.tolist() == pytest.approx(VALUES[1::3])
 
 
 def test_rows_with_one_time_are_averaged_only_on_request(tmp_path):

@@ -9,7 +9,7 @@ from livestage.cli.csv_options import DEFAULT_SCHEMA, add_csv_options
 from livestage.cli.options import JsonOption, WindowJobOption
 from livestage.cli.output import print_json
 from livestage.feed.locations import parse_location
-from livestage.feed.notices import Notices
+from livestage.feed.notices import Notices, print_notice
 from livestage.feed.schema import Schema
 
 MAX_LISTED_SERIES = 40
@@ -50,6 +50,10 @@ def evaluate_snapshot(
     stated_schema = state_known_columns(stated_schema, forecaster.options)
     all_series = generate_traffic(seed) if data is None else load_series(parse_location(data), stated_schema)
     evaluation = evaluate_forecaster(forecaster, all_series, train_fraction)
+    if any(series.first_known for series in all_series):
+        print_notice(
+            "each horizon is scored with the first value of known_columns, and not with its revisions"
+        )
     if is_json:
         print_json(evaluation)
         return
@@ -60,6 +64,7 @@ def evaluate_snapshot(
         f"on the last {1 - train_fraction:.0%} of {len(evaluation.series)} series"
     )
     scores = [*(evaluation.series if len(evaluation.series) <= MAX_LISTED_SERIES else ()), evaluation.mean]
+    scores += evaluation.partial_means
     name_width = max(6, *(len(score.name) for score in scores))
     keys = [*_ERROR_KEYS, *(key for key in _QUANTILE_KEYS if getattr(evaluation.mean, key) is not None)]
     table = [["series", *(key.replace("_", " ") for key in keys)]]

@@ -76,6 +76,10 @@ class SeriesBatcher(Batcher):
         """Return a batch from all rows so far, or `None` if they are too few."""
 
     @abc.abstractmethod
+    def compute_interval_s(self) -> float:
+        """Return the typical time between two slots of a series, or 0 if it is unknown."""
+
+    @abc.abstractmethod
     def add_submitted_rows(self, rows: Rows, schema: Schema) -> None:
         """Add and count rows that the batches of an earlier release had. They make no batch due."""
 

@@ -32,6 +32,8 @@ class Rows:
     """
     stem: str = ""
     """The name that the file shares with its rotated and compressed parts. The source sets it."""
+    partition: str = ""
+    """That of the chunk, in a stream of series. A file that is read again after an edit has another."""
 
     def __len__(self) -> int:
         return len(self.line_numbers)

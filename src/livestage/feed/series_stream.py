@@ -5,6 +5,7 @@ The state file has the observations as of some chunk, and the chunks after it.
 
 import time
 from collections.abc import Iterator
+from dataclasses import replace
 
 from livestage.feed.batcher import BatchBuilder, SeriesBatcher, SeriesCursor
 from livestage.feed.cursors import WindowsCursor, decode_cursor
@@ -38,6 +39,8 @@ class SeriesStream(Stream):
         self._step_period_s = 0.0
         self._due_time: float | None = None
         self._paced_row_count, self._last_row_time = 0, time.monotonic()
+        self._idle_s: float | None = None
+        """The time without a new row after which pacing pauses. It is computed once `MIN_IDLE_S` is over."""
 
     def pace_batches(self, steps_per_second: float) -> None:
         """Make batches due by the clock instead of by rows. It precedes `run`."""
@@ -89,7 +92,7 @@ class SeriesStream(Stream):
 
     def _add_rows(self, chunk: Chunk) -> None:
         self._advance_position(chunk)
-        rows = chunk.rows if len(chunk) else None
+        rows = replace(chunk.rows, partition=chunk.partition) if len(chunk) else None
         try:
             self._submit_batches(self.batcher.add_rows(rows, self._source.schema))
         except ModelCodeError:
@@ -121,11 +124,13 @@ class SeriesStream(Stream):
         now = time.monotonic()
         if row_count != self._paced_row_count:
             self._paced_row_count, self._last_row_time = row_count, now
-        idle_s = max(MIN_IDLE_S, IDLE_INTERVAL_COUNT * (self._source.schema.interval or 0))
+            self._idle_s = None
+        if self._idle_s is None and now - self._last_row_time > MIN_IDLE_S:
+            self._idle_s = max(MIN_IDLE_S, IDLE_INTERVAL_COUNT * self.batcher.compute_interval_s())
         due_time = now if self._due_time is None else max(self._due_time, now - MAX_PACING_DEBT_S)
         self._due_time = None
-        if now - self._last_row_time > idle_s:
-            message = f"pausing, since {self._source.name} has had no new row for {idle_s:.0f} s"
+        if self._idle_s is not None and now - self._last_row_time > self._idle_s:
+            message = f"pausing, since {self._source.name} has had no new row for {self._idle_s:.0f} s"
             self._notices.report_once(message, ("pause", row_count))
             return
         while due_time <= now and time.monotonic() < now + MAX_PACING_RUN_S:

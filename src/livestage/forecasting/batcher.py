@@ -180,13 +180,12 @@ class WindowBatcher(SeriesBatcher):
         self._monitor.check_rows(rows, schema)
         observations, row_indices = dataset.convert_rows(rows)
         is_unknown, expired_count = ~dataset.store.mark_stored(observations), dataset.store.expired_count
-        is_revision = ~is_unknown & dataset.store.is_known[observations.series_indices]
-        revisions, revision_rows = observations.select(is_revision), row_indices[is_revision]
-        observations, row_indices = observations.select(is_unknown), row_indices[is_unknown]
-        bounds = np.append(np.flatnonzero(np.diff(row_indices, prepend=-1)), len(row_indices))
-        later_counts = np.append(0, np.cumsum(counts.mark_later(rows.times[row_indices[bounds[:-1]]])))
-        dataset.check_roles(observations, (len(bounds) - 1) // self.rows_per_batch - 1)
-        start = revision_start = 0
+        new_rows = list_distinct(row_indices[is_unknown])
+        # A stored observation can revise a value. A batch has those up to its last row, wherever `rows` ends.
+        bounds = np.append(0, row_indices.searchsorted(new_rows, side="right"))
+        later_counts = np.append(0, np.cumsum(counts.mark_later(rows.times[new_rows])))
+        dataset.check_roles(observations.select(is_unknown), len(new_rows) // self.rows_per_batch - 1)
+        start = 0
         while start < len(bounds) - 1:
             # Add the fewest rows that can complete a batch. More than are retained would not all count.
             due_count = self._batched_count + self.rows_per_batch
@@ -200,12 +199,9 @@ class WindowBatcher(SeriesBatcher):
             part, start = slice(bounds[start], bounds[stop]), stop
             is_new = dataset.add_observations(observations.select(part))
             counts.add_rows(rows.times[list_distinct(row_indices[part][is_new])])
-            # A batch has the revisions up to its last row, wherever `rows` ends.
-            revision_stop = int(revision_rows.searchsorted(row_indices[part.stop - 1], side="right"))
-            dataset.store.replace_known_values(revisions.select(slice(revision_start, revision_stop)))
-            revision_start = revision_stop
             yield from self._iterate_due_batches()
-        dataset.store.replace_known_values(revisions.select(slice(revision_start, None)))
+        if bounds[-1] < len(row_indices):
+            dataset.add_observations(observations.select(slice(bounds[-1], None)))
         if expired_count := dataset.store.expired_count - expired_count:
             self.notices.report_once(
                 f"{rows.source_name}: {expired_count} values from line {rows.line_numbers[0]} on are older "
@@ -218,6 +214,9 @@ class WindowBatcher(SeriesBatcher):
         self._batched_count = self._counts.get_total()
         draw = FIRST_PACED_DRAW + sequence
         return partial(self._draw_batch, self._get_series, series_count, draw), self.get_cursor()
+
+    def compute_interval_s(self) -> float:
+        return self.dataset.compute_interval_s()
 
     def encode_state(self) -> Iterator[bytes]:
         yield msgspec.msgpack.encode(self._counts)
@@ -277,10 +276,16 @@ class WindowBatcher(SeriesBatcher):
         return series.apply_log_scale() if self._model_options.log_scale else series
 
     def _draw_batch(
-        self, get_series: Callable[[int], Series], series_count: int, draw: int, skipped_fraction: float = 0.0
+        self,
+        get_series: Callable[[int], Series],
+        series_count: int,
+        draw: int,
+        train_fraction: float | None = None,
     ) -> bytes:
+        """With `train_fraction`, it is a validation's batch, whose targets follow that share."""
+        is_scored = train_fraction is not None
         batch = sample_batch(
-            get_series, series_count, self._model_options, self._seed, draw, skipped_fraction
+            get_series, series_count, self._model_options, self._seed, draw, train_fraction or 0.0, is_scored
         )
         if (names := get_planning(self._model_options).known_columns) and not batch["is_observed"].any():
             self.notices.report_once(

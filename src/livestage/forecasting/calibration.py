@@ -10,8 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from livestage.forecasting.covariates import Covariates
+from livestage.forecasting.outliers import replace_outliers
 from livestage.forecasting.planning_options import MEDIAN
-from livestage.forecasting.series import FloatArray, Series
+from livestage.forecasting.series import FloatArray, Series, compute_log_scale, invert_log_scale
 from livestage.forecasting.windows import (
     MIN_OBSERVATION_COUNT,
     AnyWindowOptions,
@@ -59,11 +60,12 @@ def read_backtests(origins: Sequence[tuple[Series, int]], options: AnyWindowOpti
 
 
 def widen_quantiles(
-    forecasts: Sequence[FloatArray], history: FloatArray, backtests: Backtests, levels: Sequence[float]
+    forecasts: Sequence[FloatArray], history: FloatArray, backtests: Backtests, options: AnyWindowOptions
 ) -> FloatArray:
     """`forecasts` are that of `history`, and then those of the `backtests`."""
     if not backtests.inputs:
         return forecasts[0]
+    levels = get_planning(options).levels
     signs = np.sign(np.array(levels) - MEDIAN)
     misses = signs * (backtests.targets[..., None] - np.concatenate(forecasts[1:], axis=1))
     margins = np.zeros((len(history), 1, len(levels)))
@@ -72,7 +74,10 @@ def widen_quantiles(
         indices = [index, *np.flatnonzero(np.isclose(levels, 1 - levels[index], rtol=0, atol=1e-12))]
         coverage = 1 - len(indices) * min(levels[index], 1 - levels[index])
         margins[:, 0, index] = _compute_margins(misses[..., indices].max(axis=2), coverage)
-    widened = np.sort(forecasts[0] + signs * margins)
+    usual = replace_outliers(history)[..., None]
+    lowest = -_compute_upper_limits(-forecasts[0], -usual, options.log_scale)
+    highest = _compute_upper_limits(forecasts[0], usual, options.log_scale)
+    widened = np.sort(np.clip(forecasts[0] + signs * margins, lowest, highest))
     return np.asarray(np.maximum(widened, compute_lower_bounds(history)[..., None]))
 
 
@@ -82,6 +87,17 @@ def score_quantiles(errors: FloatArray, quantiles: Sequence[float]) -> dict[str,
     if len(quantiles) > 1:
         scores["coverage"] = ((errors[:, 0] >= 0) & (errors[:, -1] <= 0)).astype(np.float64)
     return scores
+
+
+def _compute_upper_limits(quantiles: FloatArray, history: FloatArray, log_scale: bool) -> FloatArray:
+    """Return the history's highest value, or if it is more, each quantile plus its magnitude.
+
+    The miss of an outage or an outlier has any size. With `log_scale`, a margin is even a factor.
+    """
+    values = invert_log_scale(quantiles) if log_scale else quantiles
+    doubled = values + np.abs(values)
+    limits = compute_log_scale(doubled) if log_scale else doubled
+    return np.asarray(np.maximum(limits, history.max(axis=1, keepdims=True)))
 
 
 def _compute_margins(misses: FloatArray, coverage: float) -> FloatArray:

@@ -123,6 +123,7 @@ def _describe_layout(rows: Rows) -> object:
     return (
         rows.source_name,
         rows.stem,
+        rows.partition,
         rows.table.schema,
         list(rows.units),
         rows.has_dates,

@@ -16,6 +16,8 @@ CLOCK_CHANGE_S = 3600
 MAX_ROUNDING_ERROR = 0.005
 """Of a value with three significant digits."""
 MIN_JUMP_RATIO = 3.0
+MAX_CORRECTED_SHARE = 1 / 3
+"""Of a series' observations. Two series that were merged from their start have 0.5."""
 STEM_LABEL_COUNT = 1 << 16
 
 _NAME_TIMESTAMP = re.compile(r"(19|20)\d\d[-_]?\d\d[-_]?\d\d[-_T:\d]*|1\d{9}")
@@ -69,6 +71,17 @@ def check_slots(name: str, times: FloatArray, offsets: FloatArray, values: Float
             "be averaged",
             format_setting("duplicates", "mean"),
         )
+
+
+def is_correction(times: FloatArray, values: FloatArray, is_superseded: NDArray[np.bool_]) -> bool:
+    """Whether the values that were read last fit the rest of the series, which another device's need not."""
+    if not 0 < is_superseded.mean() <= MAX_CORRECTED_SHARE:
+        return False
+    is_corrected = np.isin(times[~is_superseded], times[is_superseded])
+    differences, is_edge = np.abs(np.diff(values[~is_superseded])), np.diff(is_corrected)
+    if is_edge.all() or not is_edge.any():
+        return False
+    return bool(differences[is_edge].max() <= MIN_JUMP_RATIO * np.quantile(differences[~is_edge], 0.99))
 
 
 def mark_undecided(grid: Grid, values: FloatArray) -> NDArray[np.bool_]:

@@ -1,7 +1,7 @@
 """The inputs of a window that are known for its horizon too: the calendar, and columns of the source."""
 
 import functools
-from datetime import date, datetime, tzinfo
+from datetime import date
 from pathlib import Path
 
 import numpy as np
@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from livestage.feed.csv_reader.zones import find_zone
 from livestage.forecasting.planning_options import Planning
-from livestage.forecasting.series import FloatArray, IndexArray, Series
-from livestage.forecasting.time_scales import EPOCH, SECONDS_PER_DAY
+from livestage.forecasting.series import FloatArray, IndexArray, KnownColumn, Series
+from livestage.forecasting.time_scales import EPOCH, SECONDS_PER_DAY, compute_zone_offsets
 from livestage.protocol.errors import InvalidInputError
 
 Covariates = NDArray[np.float32]
@@ -18,19 +18,20 @@ Covariates = NDArray[np.float32]
 
 MIN_DAILY_INTERVAL_S = 23 * 3600
 _EPOCH_WEEKDAY = EPOCH.weekday()
-_MAX_ZONE_TIME = 3e10
-"""A later or earlier time gets the offset of this one, so that `datetime` does not overflow."""
 
 
 def compute_covariates(
-    series: Series, slots: IndexArray, context_length: int, planning: Planning
+    series: Series, slots: IndexArray, context_length: int, planning: Planning, is_scored: bool = False
 ) -> tuple[Covariates, NDArray[np.bool_]]:
     """Return those of one window's `slots`, and the slots in which every known column has a value."""
     times, columns, is_known = series.get_times(slots), [], np.ones(len(slots), np.bool_)
     if planning.calendar:
         columns += _compute_calendar(series, slots, times, planning)
     for name in planning.known_names:
-        values, has_value = _look_up_values(series, name, times)
+        values, has_value = _look_up_values(series, series.known.get(name), times)
+        if is_scored and name in series.first_known:
+            first_values, _ = _look_up_values(series, series.first_known[name], times)
+            values[context_length:] = first_values[context_length:]
         deviations = values - values[:context_length].mean()
         # The level suits flags and counts. The deviation shows small changes of a large value.
         columns += [np.arcsinh(values), deviations / (np.abs(deviations).max() + 1e-9 * abs(values[0]) or 1)]
@@ -69,11 +70,13 @@ def _read_holidays(path: Path, version: object) -> IndexArray:
     return np.unique(days)
 
 
-def _look_up_values(series: Series, name: str, times: FloatArray) -> tuple[FloatArray, NDArray[np.bool_]]:
+def _look_up_values(
+    series: Series, column: KnownColumn | None, times: FloatArray
+) -> tuple[FloatArray, NDArray[np.bool_]]:
     """A slot has the latest value within half an interval of its time. A gap repeats the value before it."""
-    if name not in series.known:
+    if column is None:
         return np.zeros(len(times)), np.zeros(len(times), np.bool_)
-    known_times, values = series.known[name]
+    known_times, values = column
     margin = (series.interval_s or series.axis.interval) / 2
     indices = np.maximum(known_times.searchsorted(times + margin) - 1, 0)
     return values[indices], np.abs(known_times[indices] - times) <= margin
@@ -89,9 +92,10 @@ def _compute_calendar(
     zone = find_zone(planning.time_zone)
     assert zone is not None
     # Days continue at the local time of the last observation, also if one of them has 23 or 25 hours.
-    is_daily = series.interval_s >= MIN_DAILY_INTERVAL_S
+    is_local = series.axis.scale is not None and series.axis.scale.is_local
+    is_daily = series.interval_s >= MIN_DAILY_INTERVAL_S and not is_local
     zone_times = series.get_times(series.slots[series.find_observations(slots)]) if is_daily else times
-    days, seconds = np.divmod(times + _compute_offsets(zone_times, zone), SECONDS_PER_DAY)
+    days, seconds = np.divmod(times + compute_zone_offsets(zone_times, zone), SECONDS_PER_DAY)
     columns: list[FloatArray] = []
     for name in planning.calendar:
         if name == "time_of_day":
@@ -103,21 +107,3 @@ def _compute_calendar(
             holidays = load_holidays(planning)
             columns.append((holidays.take(holidays.searchsorted(days), mode="clip") == days).astype(float))
     return columns
-
-
-def _compute_offsets(times: FloatArray, zone: tzinfo) -> FloatArray:
-    """Only the times of a day with a clock change are converted one by one."""
-    days, inverse = np.unique(times // SECONDS_PER_DAY * SECONDS_PER_DAY, return_inverse=True)
-    offsets, next_offsets = (
-        np.array([_get_offset(zone, day) for day in starts.tolist()])[inverse]
-        for starts in (days, days + SECONDS_PER_DAY)
-    )
-    has_change = offsets != next_offsets
-    offsets[has_change] = [_get_offset(zone, time) for time in times[has_change].tolist()]
-    return offsets
-
-
-@functools.lru_cache(maxsize=1 << 14)
-def _get_offset(zone: tzinfo, time: float) -> float:
-    offset = datetime.fromtimestamp(max(-_MAX_ZONE_TIME, min(time, _MAX_ZONE_TIME)), zone).utcoffset()
-    return offset.total_seconds() if offset else 0.0

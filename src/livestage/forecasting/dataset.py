@@ -8,14 +8,17 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from livestage.feed.column_names import normalize_name
+from livestage.feed.csv_reader.zones import find_zone
 from livestage.feed.locations import Location
 from livestage.feed.notices import Notices
 from livestage.feed.rows import Rows
-from livestage.feed.schema import VALUE_ROLES, Role, Schema
+from livestage.feed.schema import VALUE_ROLES, Role, Schema, SchemaError
 from livestage.forecasting import collisions
 from livestage.forecasting.metrics import (
+    MAX_SAMPLE_COUNT,
     MAX_UNDECIDED_OBSERVATIONS,
     MetricRoles,
     get_role_key,
@@ -26,13 +29,20 @@ from livestage.forecasting.series import (
     FloatArray,
     Grid,
     IndexArray,
+    KnownColumn,
     Series,
     TimeScale,
     build_series,
     create_grid,
 )
 from livestage.forecasting.series_keys import SeriesIndex, SeriesKey
-from livestage.forecasting.series_store import Mask, Observations, SeriesStore, create_points, list_distinct
+from livestage.forecasting.series_store import (
+    Mask,
+    Observations,
+    SeriesStore,
+    create_points,
+    list_distinct,
+)
 from livestage.forecasting.time_scales import SECONDS, TimeTable, count_trailing_slots, scale_unix_times
 from livestage.forecasting.trends import Sample
 from livestage.forecasting.windows import MIN_OBSERVATION_COUNT
@@ -59,6 +69,8 @@ class StoredPart(Struct, frozen=True):
     counts: bytes
     points: bytes
     file_labels: bytes
+    read_labels: bytes = b""
+    """The high 32 bits of the labels. Releases up to 0.5.0 wrote none."""
 
 
 class StoredSummary(Struct, frozen=True):
@@ -87,6 +99,8 @@ class SeriesDataset:
         self.index = SeriesIndex()
         self.store = SeriesStore(max_observation_count)
         self._gaps = SeriesStore(max_observation_count)
+        self._first_known = SeriesStore()
+        """Unless it is a stream's, the known columns before their revisions."""
         self._max_observation_count = max_observation_count
         self._min_observation_count = min_observation_count
         self._is_stream = max_observation_count is not None
@@ -98,6 +112,10 @@ class SeriesDataset:
         self._notices = notices
         self._time_table = TimeTable()
         self._cache: dict[int, Series] = {}
+        self._shrunk_indices: set[int] = set()
+        """The trainable series that an edited file has left with under `MIN_OBSERVATION_COUNT`."""
+        self._checked_keys: set[str] = set()
+        """The metrics in which only a minority collides, as checked since the last observation."""
 
     @property
     def schema(self) -> Schema:
@@ -109,6 +127,8 @@ class SeriesDataset:
         if schema is not self._schema:
             self._schema = schema
             self._known_names = [name for name, role in schema.columns.items() if role is Role.KNOWN]
+            zones = {schema.resolve_layout(layout).zone for layout in schema.layouts} - {None}
+            self._zone = find_zone(zones.pop()) if len(zones) == 1 else None
 
     @property
     def trainable_indices(self) -> list[int]:
@@ -134,19 +154,27 @@ class SeriesDataset:
         self._reserve_series()
         return result
 
-    def add_observations(self, observations: Observations) -> Mask:
+    def add_observations(self, observations: Observations, is_in_read_order: bool = True) -> Mask:
         """See `SeriesStore.add_observations`."""
         self._reserve_series()
         if self._max_observation_count and (count := len(self.index.encoded_keys)) > MAX_FULL_SERIES_COUNT:
             share = self._max_observation_count * MAX_FULL_SERIES_COUNT // count
             self.store.limit_count(max(share, self._min_observation_count))
         changed = list_distinct(observations.series_indices)
-        short = changed[self.store.counts[changed] < MIN_OBSERVATION_COUNT]
-        is_new = self.store.add_observations(observations)
+        was_short = self.store.counts[changed] < MIN_OBSERVATION_COUNT
+        is_new = self.store.add_observations(observations, is_in_read_order)
+        is_short = self.store.counts[changed] < MIN_OBSERVATION_COUNT
+        self._shrunk_indices.update(changed[is_short & ~was_short].tolist())
+        self._checked_keys.clear()
+        if self._known_names and not self._is_stream:
+            self._first_known.reserve_series(len(self.index.encoded_keys))
+            is_first = is_new & self.store.is_known[observations.series_indices]
+            self._first_known.add_observations(observations.select(is_first))
         for series_index in changed[np.isin(changed, list(self._cache))].tolist():
             del self._cache[series_index]
-        for series_index in short[self.store.counts[short] >= MIN_OBSERVATION_COUNT].tolist():
-            if get_stated_role(key := self.index.get_key(series_index), self.schema) is not Role.IGNORE:
+        for series_index in changed[was_short & ~is_short].tolist():
+            role = get_stated_role(key := self.index.get_key(series_index), self.schema)
+            if role is not Role.IGNORE and series_index not in self._shrunk_indices:
                 self._unsorted_indices.append(series_index)
                 self.roles.members.setdefault(get_role_key(key), []).append(series_index)
         return is_new
@@ -183,7 +211,7 @@ class SeriesDataset:
         preview.roles.decided = dict(self.roles.decided)
         preview.store.reserve_series(count := self._classified_count)
         preview.store.is_known[:count], preview._classified_count = self.store.is_known[:count], count
-        preview.add_observations(self.store.export_observations(indices))
+        preview.add_observations(self.store.export_observations(indices), is_in_read_order=False)
         preview.add_observations(observations.select(np.isin(observations.series_indices, indices)))
         return preview
 
@@ -193,8 +221,9 @@ class SeriesDataset:
         self._reserve_series()
         stored_times = self._get_sample(series_index).times
         is_outside = (times < stored_times.min(initial=np.inf)) | (times > stored_times.max(initial=-np.inf))
-        indices, labels = np.full(len(times), series_index), np.zeros(len(times), np.uint32)
-        self.add_observations(Observations(indices, create_points(times, values), labels).select(is_outside))
+        indices, labels = np.full(len(times), series_index), np.zeros(len(times), np.uint64)
+        observations = Observations(indices, create_points(times, values), labels)
+        self.add_observations(observations.select(is_outside), is_in_read_order=False)
 
     def get_series(self, series_index: int) -> Series:
         """A series that is not used has no slots. Raises `SchemaError`."""
@@ -205,7 +234,17 @@ class SeriesDataset:
         return self._add_known_columns(series_index, self._cache[series_index])
 
     def check_collisions(self, series_index: int) -> None:
-        self._create_checked_grid(series_index, is_counter=False)
+        self._create_checked_grid(series_index)
+
+    def compute_interval_s(self) -> float:
+        """Return the median interval of a sample of the series, and at least the stated one."""
+        indices, intervals_s = self.trainable_indices, []
+        for series_index in indices[:: max(1, len(indices) // MAX_SAMPLE_COUNT)]:
+            times, scale = self._scale_times(self._get_sample(series_index).times, is_counter=False)
+            if scale is not None:
+                name = self.index.get_key(series_index).get_name()
+                intervals_s.append(create_grid(name, times, scale).interval * scale.unit_s)
+        return max(float(np.median(intervals_s or [0])), self.schema.interval or 0)
 
     def add_gaps(self, rows: Rows) -> None:
         """Record the missing values of the known series, which show the ones that end without a value."""
@@ -220,7 +259,7 @@ class SeriesDataset:
         self.check_trainable(source_name)
         self.report_unused_data()
         self._gaps.reserve_series(len(self.index.encoded_keys))
-        end_time = self.store.get_last_times(np.array(self.trainable_indices)).max()
+        end_times = self._find_end_times() if self._gaps.counts.any() else {}
         name_counts = Counter(self.index.get_key(index).get_name() for index in self.trainable_indices)
         empty_names, gap_names = [], []
         for series_index in self.trainable_indices:
@@ -233,7 +272,7 @@ class SeriesDataset:
                 empty_names.append(series.name)
                 continue
             if self._gaps.counts[series_index]:
-                series = self._add_trailing_slots(series_index, series, end_time)
+                series = self._add_trailing_slots(series_index, series, end_times[series_index])
             if series.axis.trailing_slot_count:
                 gap_names.append(series.name)
             if count_retained_slots and series.slot_count > MAX_EXCESS_RATIO * count_retained_slots(series):
@@ -284,11 +323,12 @@ class SeriesDataset:
         keys = self.index.encoded_keys
         sizes = np.cumsum(self.store.counts[: len(keys)] + MIN_OBSERVATION_COUNT) // MAX_PART_OBSERVATIONS
         for indices in np.split(np.arange(len(keys)), np.flatnonzero(np.diff(sizes)) + 1):
-            _, points, file_labels = self.store.export_observations(indices)
+            _, points, labels = self.store.export_observations(indices)
             arrays = (
                 self.store.counts[indices].astype("<i8"),
                 points.astype("<c16"),
-                file_labels.astype("<u4"),
+                labels.astype("<u4"),
+                (labels >> np.uint64(32)).astype("<u4"),
             )
             part = StoredPart([keys[index] for index in indices], *(array.tobytes() for array in arrays))
             yield msgspec.msgpack.encode(part)
@@ -303,8 +343,11 @@ class SeriesDataset:
         self._time_table.add_rows("the state", np.array(summary.table_indices), np.array(summary.table_times))
         for part in (msgspec.msgpack.decode(data, type=StoredPart) for data in parts):
             indices = np.repeat(self.index.add_keys(part.encoded_keys), np.frombuffer(part.counts, "<i8"))
-            points, file_labels = np.frombuffer(part.points, "<c16"), np.frombuffer(part.file_labels, "<u4")
-            self.add_observations(Observations(indices, points, file_labels))
+            points = np.frombuffer(part.points, "<c16")
+            labels = np.frombuffer(part.file_labels, "<u4").astype(np.uint64)
+            if part.read_labels:
+                labels |= np.frombuffer(part.read_labels, "<u4").astype(np.uint64) << np.uint64(32)
+            self.add_observations(Observations(indices, points, labels), is_in_read_order=False)
 
     def _add_known_columns(self, series_index: int, series: Series) -> Series:
         if self.store.revised_count:
@@ -312,14 +355,17 @@ class SeriesDataset:
                 f"known_columns {self._known_names} have several values for one id and time; the one that "
                 "was read last is used"
             )
-        known = {}
+        known: dict[str, KnownColumn] = {}
+        first_known: dict[str, KnownColumn] = {}
         for name in self._known_names:
             known_index = self.index.find_series(self.index.get_key(series_index)._replace(column=name))
             if known_index is not None and self.store.counts[known_index]:
                 times, values = self._get_sample(known_index)
                 has_table = self._time_table.scale is not None and not self._has_dates(times)
                 known[name] = self._time_table.convert_indices(times) if has_table else times, values
-        return replace(series, known=known) if known else series
+                if self.store.revised_count and not self._is_stream:
+                    first_known[name] = known[name][0], self._first_known.get_observations(known_index)[1]
+        return replace(series, known=known, first_known=first_known) if known else series
 
     def _get_sample(self, series_index: int) -> Sample:
         return Sample(*self.store.get_observations(series_index)[:2])
@@ -330,45 +376,119 @@ class SeriesDataset:
 
     def _build_series(self, series_index: int) -> Series:
         name = self.index.get_key(series_index).get_name()
+        unused = Series(name, np.zeros(0, np.int64), np.zeros(0), None)
         # Merged series also contradict their role, so that is checked later.
-        grid, values = self._create_checked_grid(series_index, is_counter=False)
+        if (grid := self._create_checked_grid(series_index)) is None:
+            return unused
         if (role := self.roles.get_checked_role(series_index, self.schema)) is None:
-            return Series(name, np.zeros(0, np.int64), np.zeros(0), None)
+            return unused
         if role in COUNTER_ROLES and self._time_table.scale is not None:
-            grid, values = self._create_checked_grid(series_index, is_counter=True)
-        if self.omits_undecided_rows and self._has_slot_check(series_index):
-            if (is_undecided := collisions.mark_undecided(grid, values)).any():
+            grid = self._create_grid(series_index, is_counter=True)
+        _, values, labels = self.store.get_observations(series_index)
+        is_used = np.ones(len(values), np.bool_)
+        if self.omits_undecided_rows and self._has_slot_check(labels):
+            if not (is_used := ~collisions.mark_undecided(grid, values)).all():
                 message = "rows that share a slot are not used until later rows show that they are one series"
                 self._notices.report_once(f"series {name}: {message}", message)
-            if is_undecided.all():
-                return Series(name, np.zeros(0, np.int64), np.zeros(0), None)
-            offsets, values = grid.offsets[~is_undecided], values[~is_undecided]
-            grid = grid._replace(times=grid.times[~is_undecided], offsets=offsets - offsets[0])
-        return build_series(name, grid, values, role)
+            if not is_used.any():
+                return unused
+        indices = np.flatnonzero(is_used)
+        is_superseded = self.store.mark_superseded(series_index)[indices]
+        if self.schema.duplicates == "limit" and is_superseded.any():
+            # A counter uses a slot's first poll, and needs the others to find the hour that a clock repeats.
+            is_counter = role in COUNTER_ROLES
+            indices = indices[
+                np.lexsort((is_superseded, grid.times[indices])) if is_counter else ~is_superseded
+            ]
+        return build_series(name, grid.select(indices), values[indices], role) if len(indices) else unused
 
-    def _has_slot_check(self, series_index: int) -> bool:
+    def _has_slot_check(self, labels: NDArray[np.uint32]) -> bool:
         """Files that are stated to be parts of one series may overlap."""
-        is_merged = self.schema.file_id is False and np.ptp(self.store.get_observations(series_index)[2])
+        is_merged = self.schema.file_id is False and np.ptp(labels)
         return self.schema.duplicates == "limit" and not is_merged
 
-    def _create_checked_grid(self, series_index: int, is_counter: bool) -> tuple[Grid, FloatArray]:
-        name, schema = self.index.get_key(series_index).get_name(), self.schema
-        times, values, file_labels = self.store.get_observations(series_index)
-        scale: TimeScale | None = self._time_table.scale
+    def _scale_times(self, times: FloatArray, is_counter: bool) -> tuple[FloatArray, TimeScale | None]:
         if self._has_dates(times):
-            times, scale = scale_unix_times(times)
-        elif scale is not None and is_counter:  # It also rises during the table's gaps.
-            times, scale = self._time_table.convert_indices(times), SECONDS
-        interval = schema.interval and schema.interval / (scale.unit_s if scale else 1)
-        grid = create_grid(name, times, scale, interval)
-        if schema.file_id is None:
-            collisions.check_files(name, grid, values, file_labels)
-        if self._has_slot_check(series_index):
-            collisions.check_slots(name, times, grid.offsets, values)
-        return grid, values
+            return scale_unix_times(times, self._zone, self.schema.interval)
+        if self._time_table.scale is not None and is_counter:  # It also rises during the table's gaps.
+            return self._time_table.convert_indices(times), SECONDS
+        return times, self._time_table.scale
+
+    def _create_grid(self, series_index: int, is_counter: bool = False) -> Grid:
+        times, scale = self._scale_times(self._get_sample(series_index).times, is_counter)
+        interval = self.schema.interval and self.schema.interval / (scale.unit_s if scale else 1)
+        return create_grid(self.index.get_key(series_index).get_name(), times, scale, interval)
+
+    def _find_collision(
+        self, series_index: int, grid: Grid, omits_superseded: bool = False
+    ) -> SchemaError | None:
+        name = self.index.get_key(series_index).get_name()
+        times, values, labels = self.store.get_observations(series_index)
+        if omits_superseded:
+            indices = np.flatnonzero(~self.store.mark_superseded(series_index))
+            grid, times, values, labels = (
+                grid.select(indices),
+                times[indices],
+                values[indices],
+                labels[indices],
+            )
+        try:
+            if self.schema.file_id is None:
+                collisions.check_files(name, grid, values, labels)
+            if self._has_slot_check(labels):
+                collisions.check_slots(name, times, grid.offsets, values)
+        except SchemaError as error:
+            return error
+        return None
+
+    def _create_checked_grid(self, series_index: int) -> Grid | None:
+        """Return `None` for a series that is not used. Raises `SchemaError` if most of its metric collide."""
+        if (error := self._find_collision(series_index, grid := self._create_grid(series_index))) is None:
+            return grid
+        key = self.index.get_key(series_index)
+        if (role_key := get_role_key(key)) not in self._checked_keys:
+            if self._has_colliding_majority(role_key):
+                raise error
+            self._checked_keys.add(role_key)
+        is_correction = collisions.is_correction(
+            *self._get_sample(series_index), self.store.mark_superseded(series_index)
+        )
+        if is_correction and not self._find_collision(series_index, grid, omits_superseded=True):
+            message = f"series {key.get_name()} has several values for one time; the last one read is used"
+            self._notices.report_once(message, ("corrected series", series_index))
+            return grid
+        self._notices.report_once(f"this series is not used: {error}", ("unused series", series_index))
+        return None
+
+    def _has_colliding_majority(self, role_key: str) -> bool:
+        """A stream's first trainable series are those with the most rows, so its short ones count too."""
+        sample, short_count = self.roles.select_members(role_key), 0
+        if self._is_stream:
+            short = np.flatnonzero(self.store.counts[: len(self.index.encoded_keys)] < MIN_OBSERVATION_COUNT)
+            stride = max(1, len(short) // MAX_CACHED_SERIES)
+            keys = map(self.index.get_key, short[::stride].tolist())
+            short_count = stride * sum(get_role_key(key) == role_key for key in keys)
+        share = np.mean([self._find_collision(item, self._create_grid(item)) is not None for item in sample])
+        member_count = len(self.roles.members[role_key])
+        return bool(2 * share * member_count > member_count + short_count)
+
+    def _find_end_times(self) -> dict[int, float]:
+        """Return the time up to which each series' id was measured, or else most of the series.
+
+        The latest time of all series would let one device's wrong clock move the forecasts of the others.
+        If half of the series end earlier, their empty rows are failed polls, unless they can be a plan.
+        """
+        indices = self.trainable_indices
+        last_times = self.store.get_last_times(np.array(indices))
+        common_time = float(np.quantile(last_times, 0.5, method="lower" if self._known_names else "higher"))
+        ids = [self.index.get_key(series_index)._replace(column="") for series_index in indices]
+        id_times = dict.fromkeys(ids, common_time)
+        for key, time in zip(ids, last_times.tolist(), strict=True):
+            id_times[key] = max(id_times[key], time)
+        return {series_index: id_times[key] for series_index, key in zip(indices, ids, strict=True)}
 
     def _add_trailing_slots(self, series_index: int, series: Series, end_time: float) -> Series:
-        """Rows after `end_time`, the last value of all series, are not measured yet."""
+        """Rows after `end_time` are not measured yet."""
         times, gap_times = self._get_sample(series_index).times, self._gaps.get_observations(series_index)[0]
         gap_times = gap_times[gap_times <= end_time]
         if not len(gap_times) or gap_times[-1] <= times[-1]:
@@ -384,7 +504,7 @@ class SeriesDataset:
 
         Slots with several rows are counted from the first row, so the new first row must have its phase.
         """
-        (times, offsets, interval, _), _ = self._create_checked_grid(series_index, is_counter=False)
+        times, offsets, interval, *_ = self._create_grid(series_index)
         limit = min(offsets[-1] - slot_count, offsets[-min(len(times), MAX_UNDECIDED_OBSERVATIONS)])
         if len(earlier := offsets[offsets < limit]):
             candidates = np.flatnonzero(offsets == earlier[-1])

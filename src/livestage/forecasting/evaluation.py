@@ -36,6 +36,7 @@ from livestage.executor.cores import count_usable_cores
 from livestage.forecasting.covariates import Covariates
 from livestage.forecasting.model import TrafficForecaster
 from livestage.forecasting.options import FORECASTER_MODEL
+from livestage.forecasting.outliers import replace_outliers
 from livestage.forecasting.planning_model import SETTINGS_NAME, PlanningForecaster, decode_settings
 from livestage.forecasting.planning_options import load_forecaster_options
 from livestage.forecasting.series import FloatArray
@@ -90,7 +91,7 @@ class Forecaster:
         With `quantiles`, the result is [rows, horizon, levels]. `windows.read_windows` gives `covariates`.
         Only a row with a negative value can have a negative forecast.
         """
-        history = np.asanyarray(history, np.float64)  # Differences of integers can overflow.
+        history = replace_outliers(np.asanyarray(history, np.float64))  # Integers could overflow.
         try:
             return self._predict_rows(history, covariates)
         except InvalidInputError:

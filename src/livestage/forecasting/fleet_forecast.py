@@ -19,6 +19,7 @@ from livestage.forecasting.forecast import (
     iterate_groups,
     list_columns,
 )
+from livestage.forecasting.outliers import replace_outliers
 from livestage.forecasting.series import FloatArray, Series
 from livestage.forecasting.windows import (
     AnyWindowOptions,
@@ -90,13 +91,13 @@ def _build_batch(item: ModelInput, options: AnyWindowOptions) -> dict[str, NDArr
     """A model with `squeeze()` needs a second row."""
     rows = [0, 0] if len(item.history) == 1 else slice(None)
     covariates = None if item.covariates is None else item.covariates[rows]
-    return build_history_batch(item.history[rows], options, covariates)
+    return build_history_batch(replace_outliers(item.history[rows]), options, covariates)
 
 
 def _restore_output(item: ModelInput, output: Any, options: AnyWindowOptions) -> FloatArray:
     row_count = len(item.history)
     check_forecast_shape(output, np.ndarray, max(2, row_count), options.horizon, get_planning(options).levels)
-    return restore_values(item.history, output[:row_count])
+    return restore_values(replace_outliers(item.history), output[:row_count])
 
 
 def _load_window_options(manifest: JobManifest) -> AnyWindowOptions:

@@ -14,7 +14,7 @@ from livestage.forecasting.calibration import Backtests, ModelInput, read_backte
 from livestage.forecasting.covariates import load_holidays
 from livestage.forecasting.options import ForecasterOptions
 from livestage.forecasting.prefetch import prefetch_items
-from livestage.forecasting.series import FloatArray, Series, TimeAxis
+from livestage.forecasting.series import FloatArray, Series, TimeAxis, invert_log_scale
 from livestage.forecasting.time_scales import EPOCH, SECONDS_PER_DAY
 from livestage.forecasting.windows import AnyWindowOptions, get_planning, read_windows, split_forecast
 from livestage.protocol.errors import InvalidInputError
@@ -104,7 +104,7 @@ def iterate_groups(all_series: Iterable[Series], options: AnyWindowOptions) -> I
     if omitted_names and not has_group:
         raise MissingKnownValuesError(
             f"no series, such as {omitted_names[0]}, has {lacked}. Add rows with those times, ids and "
-            "columns, and with empty values"
+            "columns, and with empty values. Files without an id column need --merge-files"
         )
     notices.report_names(f"series that have no forecast, because they lack {lacked}", omitted_names)
 
@@ -124,11 +124,9 @@ def create_forecasts(
     group: SeriesGroup, outputs: Sequence[FloatArray], options: AnyWindowOptions
 ) -> Iterator[SeriesForecast]:
     """`outputs` are the forecasts of `group.list_inputs()`, on the scale of their histories."""
-    predictions = widen_quantiles(
-        outputs, group.latest.history, group.backtests, get_planning(options).levels
-    )
+    predictions = widen_quantiles(outputs, group.latest.history, group.backtests, options)
     if options.log_scale:
-        predictions = np.sign(predictions) * np.expm1(np.abs(predictions))
+        predictions = invert_log_scale(predictions)
     times: dict[TimeAxis, list[str]] = {}
     median, quantiles = split_forecast(predictions, get_planning(options))
     columns = np.dstack([median, quantiles])

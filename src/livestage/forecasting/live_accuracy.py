@@ -21,10 +21,10 @@ from livestage.forecasting.forecast import MissingKnownValuesError
 from livestage.forecasting.live_series import LiveSeries
 from livestage.forecasting.series import FloatArray, Series, compute_log_scale
 from livestage.forecasting.windows import (
-    MAX_NORMALIZED_VALUE,
     AnyWindowOptions,
     compute_normalization,
     get_planning,
+    mark_scorable,
 )
 from livestage.protocol.validation import ValidationResult
 
@@ -45,9 +45,9 @@ class _Origin(NamedTuple):
     """The seasonal naive forecast."""
 
     def normalize_values(self, values: FloatArray) -> FloatArray:
-        """As a training batch does. The last value of the history becomes 0."""
+        """As a training batch does, but without a limit. The last value of the history becomes 0."""
         scaled = compute_log_scale(values) if self.log_scale else values
-        return np.clip((scaled - self.offset) / self.scale, -MAX_NORMALIZED_VALUE, MAX_NORMALIZED_VALUE)
+        return (scaled - self.offset) / self.scale
 
     def count_slots(self, times: FloatArray | float) -> NDArray[np.int64]:
         return np.asarray(np.rint((times - self.time) / self.interval)).astype(np.int64)
@@ -65,6 +65,9 @@ class _PendingForecast(NamedTuple):
 class _SeriesState:
     seen_time: float = -math.inf
     """That of the last value. Only later ones are scored."""
+    seen_value: float = math.nan
+    is_provisional: bool = False
+    """Whether a last value has changed, as a partial total does. Each is then scored once another follows."""
     pending: list[_PendingForecast] = field(default_factory=list)
 
 
@@ -90,7 +93,10 @@ class AccuracyTracker:
         for series in self._series.iterate_series(self._forecaster.options):
             assert series.times is not None
             state = self._states[series.name]
+            seen_values = series.values[series.times == state.seen_time]
+            state.is_provisional |= not np.allclose(seen_values, state.seen_value, rtol=1e-3, atol=0)
             is_new = series.times > state.seen_time
+            is_new[-1] &= not state.is_provisional
             times, values = series.times[is_new], series.values[is_new]
             is_scored = np.zeros(len(times), np.bool_)
             for item in state.pending if len(times) else ():
@@ -101,7 +107,8 @@ class AccuracyTracker:
                     steps.add(item.step)
                     is_scored |= is_target
             value_count += int(is_scored.sum())
-            state.seen_time = max(state.seen_time, series.axis.last_time)
+            if len(times):
+                state.seen_time, state.seen_value = times[-1], values[-1]
             state.pending = [
                 item
                 for item in (*state.pending, *forecasts.get(series.name, ()))
@@ -127,8 +134,8 @@ class AccuracyTracker:
         def iterate_due_series(options: AnyWindowOptions) -> Iterator[Series]:
             origins.clear()
             for series in self._series.iterate_series(options):
-                if self._is_due(series, options.horizon):
-                    origins[series.name] = _describe_origin(series, options)
+                if self._is_due(series, options.horizon) and (origin := _describe_origin(series, options)):
+                    origins[series.name] = origin
                     yield series
             if not origins:
                 raise _NothingDueError
@@ -159,11 +166,13 @@ def _get_origin_time(series: Series) -> float:
     return series.axis.last_time + series.axis.trailing_slot_count * series.axis.interval
 
 
-def _describe_origin(series: Series, options: AnyWindowOptions) -> _Origin:
-    """A series that is shorter than its season has a season of one slot."""
+def _describe_origin(series: Series, options: AnyWindowOptions) -> _Origin | None:
+    """Return `None` if it has no score. A series that is shorter than its season has a season of one slot."""
     first_target = series.slot_count + series.axis.trailing_slot_count
     period = series.count_season_slots() if series.count_season_slots() <= first_target else 1
     history = series.get_values(first_target + np.arange(-options.context_length, 0))[0]
+    if not mark_scorable(history[None]):
+        return None
     seasonal = series.get_values(first_target - period + np.arange(options.horizon) % period)[0]
     offset, scale = compute_normalization(
         (compute_log_scale(history) if options.log_scale else history)[None]

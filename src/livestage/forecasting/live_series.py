@@ -4,6 +4,7 @@ import math
 import threading
 import time
 from collections.abc import Iterator
+from dataclasses import replace
 
 from livestage.feed.files.csv_input import ReadOptions
 from livestage.feed.files.identity import FileIndex
@@ -103,7 +104,7 @@ class LiveSeries:
                     continue
                 positions[chunk.partition] = chunk.get_position()
                 with self._lock:
-                    self._collector.add_rows(chunk.rows)
+                    self._collector.add_rows(replace(chunk.rows, partition=chunk.partition))
         except Exception as error:
             self._error = error
         finally:

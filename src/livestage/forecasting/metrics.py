@@ -52,10 +52,10 @@ class MetricRoles:
         open_keys = [role_key for role_key in keys if get_stated_role(keys[role_key], schema) is Role.VALUE]
         for role_key in sorted(open_keys, key=self._count_changes, reverse=True):
             if self._decide_role(keys[role_key], schema) is Role.GAUGE and schema.counter_columns is None:
-                samples = list(map(self._get_sample, self._select_members(role_key)))
+                samples = list(map(self._get_sample, self.select_members(role_key)))
                 if trends.rises_only_at_first(_get_metric(keys[role_key]), samples):
                     self.decided[role_key] = Role.RISING_GAUGE
-        for series_index in (index for role_key in open_keys for index in self._select_members(role_key)):
+        for series_index in (index for role_key in open_keys for index in self.select_members(role_key)):
             self.get_checked_role(series_index, schema)
 
     def get_checked_role(self, series_index: int, schema: Schema) -> Role | None:
@@ -72,7 +72,7 @@ class MetricRoles:
         has_substitute = role is Role.COUNTER32 and self._find_sibling(key, _64_BIT_NAME) is not None
         if not can_wait and not has_substitute and count >= 2 * self._checked_counts.get(role_key, 0):
             members = [
-                index for index in self._select_members(role_key) if np.ptp(self._get_sample(index).values)
+                index for index in self.select_members(role_key) if np.ptp(self._get_sample(index).values)
             ]
             if 2 * sum(self._find_error(index, role, schema) is not None for index in members) >= len(
                 members
@@ -109,7 +109,7 @@ class MetricRoles:
 
     def _decide_role(self, key: SeriesKey, schema: Schema) -> Role | None:
         role_key, metric = get_role_key(key), _get_metric(key)
-        samples = list(map(self._get_sample, self._select_members(role_key)))
+        samples = list(map(self._get_sample, self.select_members(role_key)))
         role: Role | None = Role.GAUGE
         if schema.counter_columns is None:
             roles = {*schema.columns.values(), *schema.metrics.values(), *self.decided.values()}
@@ -180,12 +180,12 @@ class MetricRoles:
         sample = None if series_index is None else self._get_sample(series_index)
         return sample if sample and sample.values.any() else None
 
-    def _select_members(self, role_key: str) -> list[int]:
+    def select_members(self, role_key: str) -> list[int]:
         members = self.members[role_key]
         return members[:: -(-len(members) // MAX_SAMPLE_COUNT)]
 
     def _count_changes(self, role_key: str) -> int:
-        samples = map(self._get_sample, self._select_members(role_key))
+        samples = map(self._get_sample, self.select_members(role_key))
         return sum(int(np.count_nonzero(np.diff(sample.values))) for sample in samples)
 
 

@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from livestage.forecasting.calibration import read_backtests, score_quantiles, widen_quantiles
 from livestage.forecasting.evaluation import Forecaster
+from livestage.forecasting.outliers import replace_outliers
 from livestage.forecasting.series import FloatArray, IndexArray, Series
 from livestage.forecasting.time_scales import SECONDS_PER_DAY
 from livestage.forecasting.windows import (
@@ -62,10 +63,15 @@ class Evaluation(Struct, frozen=True):
     quantiles: tuple[float, ...]
     mean: Score
     improvement: float | None
-    """1 - model / the better of `last_value` and `day_before`. `None` if that forecast is exact."""
+    """The lower 1 - model / baseline of `last_value` and `day_before`, each on the series that have it.
+
+    `None` if one of those forecasts is exact.
+    """
     series: list[Score]
     skipped_series: list[str]
     """Those that are constant before the split, or too short after it."""
+    partial_means: list[Score] = []
+    """For each baseline that only some series have, the mean over those."""
 
 
 class LinearBaseline:
@@ -85,7 +91,7 @@ class LinearBaseline:
         self._weights = np.linalg.solve(gram, products)
 
     def predict_values(self, history: FloatArray) -> FloatArray:
-        history = history[:, -self._options.context_length :]
+        history = replace_outliers(history)[:, -self._options.context_length :]
         inputs = _append_constant(build_history_batch(history, self._options)["history"])
         return restore_values(history, inputs @ self._weights)
 
@@ -109,14 +115,35 @@ def evaluate_forecaster(
             f"none of the {len(scores)} series varies before --train-fraction {train_fraction} and has "
             f"{options.horizon} slots after it{known}"
         )
-    columns = {key: [getattr(score, key) for score in scored] for key in Score.__struct_fields__[1:]}
-    means = {key: np.mean(column, axis=0).tolist() for key, column in columns.items() if None not in column}
-    mean = Score("mean", **means)
-    naive = mean.last_value if mean.day_before is None else min(mean.last_value, mean.day_before)
+    mean, partial_means = _compute_mean("mean", scored), {}
+    for key in SEASON_DAYS:
+        if 0 < len(subset := [score for score in scored if getattr(score, key) is not None]) < len(scored):
+            partial_means[key] = _compute_mean(
+                f"mean of the {len(subset)} with {key.replace('_', ' ')}", subset
+            )
+    daily = partial_means.get("day_before", mean)
+    pairs = [(mean.model, mean.last_value)]
+    pairs += [] if daily.day_before is None else [(daily.model, daily.day_before)]
     skipped = [series.name for series, score in zip(all_series, scores, strict=True) if score is None]
-    improvement = 1 - mean.model / naive if naive else None
+    has_exact = any(naive == 0 for _, naive in pairs)
+    improvement = None if has_exact else min(1 - model / naive for model, naive in pairs)
     return Evaluation(
-        options.horizon, options.log_scale, planning.quantiles, mean, improvement, scored, skipped
+        options.horizon,
+        options.log_scale,
+        planning.quantiles,
+        mean,
+        improvement,
+        scored,
+        skipped,
+        [*partial_means.values()],
+    )
+
+
+def _compute_mean(name: str, scores: Sequence[Score]) -> Score:
+    """It has the columns that all `scores` have."""
+    columns = {key: [getattr(score, key) for score in scores] for key in Score.__struct_fields__[1:]}
+    return Score(
+        name, **{key: np.mean(item, axis=0).tolist() for key, item in columns.items() if None not in item}
     )
 
 
@@ -135,15 +162,13 @@ def _score_series(
     for start in range(0, len(origins), ORIGINS_PER_PASS):
         first_targets = origins[start : start + ORIGINS_PER_PASS] + 1
         rows = [(series, slot) for slot in first_targets]
-        windows, backtests = read_windows(rows, options), read_backtests(rows, options)
+        windows, backtests = read_windows(rows, options, is_scored=True), read_backtests(rows, options)
         history, targets = np.hsplit(windows.values, [options.context_length])
         is_scored = (windows.is_observed & windows.is_known)[:, options.context_length :]
         outputs = [
             forecaster.predict_values(*item) for item in [(history, windows.covariates), *backtests.inputs]
         ]
-        median, quantiles = split_forecast(
-            widen_quantiles(outputs, history, backtests, planning.levels), planning
-        )
+        median, quantiles = split_forecast(widen_quantiles(outputs, history, backtests, options), planning)
         target_slots = first_targets[:, None] + np.arange(options.horizon)
         forecasts = {"model": median, "last_value": history[:, -1:]}
         forecasts |= {name: series.get_values(target_slots - lag)[0] for name, lag in lags.items()}

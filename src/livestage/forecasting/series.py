@@ -18,6 +18,10 @@ LATENESS_CYCLE_ROWS = 12
 """A multiple of the short cycles in which polls are late."""
 MAX_REPEATED_POLL_INTERVAL_S = 23 * 3600
 """With a longer period, groups of rows are more likely the busy hours of each day than repeats of a poll."""
+MAX_DRIFTS = ((8, 1.25), (64, 1.5))
+"""Over this many rows, late polls move the slots by less than this many intervals against the clock."""
+MAX_EARLY_SHARE = 0.1
+"""A row that precedes a slot of the clock by this share of the poll period belongs to that slot."""
 MAX_CACHED_GRIDS = 4
 MAX_SLOT = 2**53
 SEASONS_S = (86_400, 7 * 86_400)
@@ -26,6 +30,8 @@ COUNTER_ROLES = (Role.COUNTER, Role.COUNTER32)
 
 FloatArray = NDArray[np.float64]
 IndexArray = NDArray[np.int64]
+KnownColumn = tuple[FloatArray, FloatArray]
+"""Its times, as in `Series.get_times`, and its values."""
 
 
 class TimeScale(NamedTuple):
@@ -35,6 +41,8 @@ class TimeScale(NamedTuple):
     origin_time: float
     convert_times: Callable[[FloatArray], FloatArray] | None = None
     """Returns the exact Unix times if the unit varies, as a month does."""
+    is_local: bool = False
+    """Whether the values follow a zone's clock, on which a day can have 23 or 25 hours."""
 
     def get_unix_time(self, time: float) -> float:
         return float(self.get_unix_times(np.array(time)))
@@ -64,8 +72,10 @@ class Series:
     axis: TimeAxis = TimeAxis()  # noqa: RUF009
     times: FloatArray | None = None
     """Of the observed slots, in the unit of `axis`. Without them, slot 0 is at the Unix time 0."""
-    known: Mapping[str, tuple[FloatArray, FloatArray]] = field(default_factory=dict)
-    """The columns of the same id that are known in advance: their times as in `get_times`, and values."""
+    known: Mapping[str, KnownColumn] = field(default_factory=dict)
+    """The columns of the same id that are known in advance."""
+    first_known: Mapping[str, KnownColumn] = field(default_factory=dict)
+    """If the source has revisions of `known`, the values that were read first."""
 
     @property
     def slot_count(self) -> int:
@@ -110,6 +120,10 @@ def compute_log_scale(values: FloatArray) -> FloatArray:
     return np.asarray(np.sign(values) * np.log1p(np.abs(values)))
 
 
+def invert_log_scale(values: FloatArray) -> FloatArray:
+    return np.asarray(np.sign(values) * np.expm1(np.abs(values)))
+
+
 class Grid(NamedTuple):
     times: FloatArray
     """Of the observations, sorted."""
@@ -117,38 +131,46 @@ class Grid(NamedTuple):
     """The slot of each."""
     interval: float
     scale: TimeScale | None
+    slot_times: FloatArray
+    """For each observation, the time that its slot has if it is the first there."""
+
+    def select(self, indices: IndexArray | NDArray[np.bool_]) -> "Grid":
+        offsets = self.offsets[indices]
+        return self._replace(
+            times=self.times[indices], offsets=offsets - offsets[0], slot_times=self.slot_times[indices]
+        )
 
 
 def create_grid(name: str, times: FloatArray, scale: TimeScale | None, interval: float | None = None) -> Grid:
     """`times` are sorted. `interval` is in their unit, and defaults to their typical one."""
     differences = np.diff(times)
     if interval:
-        offsets = _count_intervals(times, differences, interval)
+        offsets, slot_times = _assign_stated_slots(times, differences, interval)
     elif differences.any():
-        offsets, interval = _compute_shared_offsets(
+        offsets, slot_times, interval = _compute_shared_offsets(
             times.astype(np.float64).tobytes(), scale.unit_s if scale else None
         )
     else:
-        offsets, interval = np.zeros(len(times)), 1.0
+        offsets, slot_times, interval = np.zeros(len(times)), times, 1.0
     if offsets[-1] > MAX_SLOT:
         raise InvalidInputError(
             f"series {name}: times run from {times[0]} to {times[-1]} with an interval of {interval}, "
             f"which exceeds the limit of {MAX_SLOT} slots"
         )
-    return Grid(times, offsets, interval, scale)
+    return Grid(times, offsets, interval, scale, slot_times)
 
 
 def build_series(name: str, grid: Grid, values: FloatArray, role: Role = Role.GAUGE) -> Series:
     """Average a gauge's `values` in each slot, or replace a counter's by their increases per interval."""
-    times, offsets, interval, scale = grid
+    times, offsets, interval, scale, slot_times = grid
     starts = np.flatnonzero(np.diff(offsets, prepend=-1))
-    slots, last_time, trailing_slot_count = offsets[starts].astype(np.int64), times[starts[-1]], 0
-    slot_times = times[starts]
+    slots, slot_times = offsets[starts].astype(np.int64), slot_times[starts]
+    last_time, trailing_slot_count = slot_times[-1], 0
     if role in COUNTER_ROLES:
         increases = counters.compute_slot_increases(times, values, starts, interval, role is Role.COUNTER32)
         known = np.flatnonzero(~np.isnan(increases)) + 1
         if len(known):
-            last_time, trailing_slot_count = times[starts[known[-1]]], int(slots[-1] - slots[known[-1]])
+            last_time, trailing_slot_count = slot_times[known[-1]], int(slots[-1] - slots[known[-1]])
         slots, values, slot_times = slots[known] - slots[known[:1]], increases[known - 1], slot_times[known]
     elif len(starts) < len(values):
         values = np.add.reduceat(values, starts) / np.diff(starts, append=len(values))
@@ -157,12 +179,61 @@ def build_series(name: str, grid: Grid, values: FloatArray, role: Role = Role.GA
 
 
 @functools.lru_cache(MAX_CACHED_GRIDS)
-def _compute_shared_offsets(encoded_times: bytes, unit_s: float | None) -> tuple[FloatArray, float]:
+def _compute_shared_offsets(
+    encoded_times: bytes, unit_s: float | None
+) -> tuple[FloatArray, FloatArray, float]:
     """Series that one system exports usually have equal times."""
     times = np.frombuffer(encoded_times)
     offsets, interval = _compute_offsets(times, np.diff(times), unit_s)
-    offsets.flags.writeable = False
-    return offsets, interval
+    offsets, slot_times = _correct_drift(times, offsets, interval)
+    offsets.flags.writeable = slot_times.flags.writeable = False
+    return offsets, slot_times, interval
+
+
+def _assign_stated_slots(
+    times: FloatArray, differences: FloatArray, interval: float
+) -> tuple[FloatArray, FloatArray]:
+    """Return each row's slot and its time.
+
+    If most rows have another period, a slot starts at a multiple of `interval`, whichever row is the first.
+    """
+    is_drifting = _mark_drift(differences / interval, np.rint(differences / interval))[differences > 0]
+    if 2 * np.count_nonzero(is_drifting) <= len(is_drifting):
+        return _correct_drift(times, _count_intervals(times, differences, interval), interval)
+    lead = MAX_EARLY_SHARE * min(_compute_median(differences[differences > 0]), interval)
+    slots = np.floor((times + lead) / interval)
+    return slots - slots[0], slots * interval
+
+
+def _correct_drift(times: FloatArray, offsets: FloatArray, interval: float) -> tuple[FloatArray, FloatArray]:
+    """Return each row's slot and its time. Rows of another period are counted from the first of their run."""
+    steps = np.diff(offsets)
+    if not (is_drifting := _mark_drift(np.diff(times) / interval, steps)).any():
+        return offsets, times.copy()
+    is_later = np.append(False, is_drifting)
+    run_starts = np.maximum.accumulate(np.where(is_later, times[0], times))
+    counts = _round_slots((times - run_starts) / interval)
+    offsets = np.append(0.0, np.cumsum(np.where(is_drifting, np.diff(counts), steps)))
+    return offsets, run_starts + counts * interval
+
+
+def _mark_drift(ratios: FloatArray, steps: FloatArray) -> NDArray[np.bool_]:
+    """Mark the differences of rows, in intervals, whose errors of rounding to `steps` do not cancel."""
+    errors, is_drifting = ratios - steps, np.zeros(len(ratios), np.bool_)
+    if np.abs(errors).sum() <= MAX_DRIFTS[0][1]:
+        return is_drifting
+    # Jitter rounds a steady period of one and a half intervals up or down at random.
+    errors[(np.abs(errors) > 0.4) & (np.abs(np.diff(ratios, prepend=0)) < 0.2)] = 0.5
+    for row_count, limit in MAX_DRIFTS:
+        kernel = np.ones(min(row_count, len(errors)))
+        sums = np.convolve(np.where(is_drifting, 0, errors), kernel, "valid")
+        is_drifting |= np.convolve(np.abs(sums) > limit, kernel) > 0
+    return is_drifting
+
+
+def _round_slots(ratios: FloatArray) -> FloatArray:
+    """With ties to even, slots of two polls would have one and three in turn."""
+    return np.asarray(np.ceil(ratios - 0.5 - 1e-9))
 
 
 def _compute_offsets(
@@ -246,7 +317,8 @@ def _count_intervals(times: FloatArray, differences: FloatArray, interval: float
     steps = np.rint(differences / interval)
     if (is_close := steps == 0).any():
         run_starts = np.maximum.accumulate(np.where(np.append(False, is_close), times[0], times))[:-1]
-        steps = np.rint((times[1:] - run_starts) / interval) - np.rint((times[:-1] - run_starts) / interval)
+        counts = [_round_slots((part - run_starts) / interval) for part in (times[1:], times[:-1])]
+        steps = np.where(is_close | np.append(False, is_close[:-1]), counts[0] - counts[1], steps)
     return np.append(0.0, np.cumsum(steps))
 
 

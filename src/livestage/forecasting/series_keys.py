@@ -16,7 +16,7 @@ from livestage.feed.rows import Rows
 from livestage.feed.schema import VALUE_ROLES, Role, Schema, SchemaError, format_setting
 from livestage.forecasting.collisions import compute_file_label
 from livestage.forecasting.series import FloatArray, IndexArray
-from livestage.forecasting.series_store import Observations, create_points
+from livestage.forecasting.series_store import Observations, create_label, create_points
 from livestage.protocol.errors import InvalidInputError
 
 MAX_SERIES_COUNT = 2_000_000
@@ -99,7 +99,8 @@ class SeriesIndex:
             parts.append((row_indices, series_indices, values))
         row_indices, series_indices, values = map(np.concatenate, zip(*parts, strict=True))
         order = np.argsort(row_indices, kind="stable")
-        file_labels = np.full(len(order), compute_file_label(get_file_stem(rows)), np.uint32)
+        label = create_label(compute_file_label(get_file_stem(rows)), rows.source_name, rows.partition)
+        file_labels = np.full(len(order), label, np.uint64)
         observations = Observations(
             series_indices, create_points(rows.times[row_indices], values), file_labels
         )
@@ -111,7 +112,7 @@ class SeriesIndex:
         for _, _, row_indices, keys, key_indices in _select_cells(rows, schema, has_value=False):
             indices = np.array([self._indices.get(key, -1) for key in keys])[key_indices]
             points = rows.times[row_indices].astype(np.complex128)
-            yield Observations(indices, points, np.zeros(len(points), np.uint32)).select(indices >= 0)
+            yield Observations(indices, points, np.zeros(len(points), np.uint64)).select(indices >= 0)
 
     def _check_units(
         self, rows: Rows, column: str, row_indices: IndexArray, series_indices: IndexArray

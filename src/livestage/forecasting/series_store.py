@@ -4,9 +4,12 @@ A series is a sorted set of (time, value). So adding an observation again change
 inserted. Each series has a contiguous segment of the arrays, with spare capacity at its end. No operation
 loops over observations or series in Python.
 
+Of the values of one time, all but the one that was read last are marked as superseded. They stay, since many
+of them show that two series were merged. But a file that is read again after an edit deletes its old ones.
 A series of a known column has one value for each time instead, which a later observation replaces.
 """
 
+import zlib
 from typing import NamedTuple
 
 import numpy as np
@@ -20,10 +23,14 @@ SPARE_CAPACITY_DIVISOR = 8
 MAX_MOVED_COUNT = 1 << 18
 _ANY_VALUE = -np.inf
 """A point with this value precedes and matches every stored point of its time."""
+_FILE_BITS = np.uint64((1 << 48) - 1)
+_PARTITION_BITS = np.uint64(((1 << 15) - 1) << 48)
+_SUPERSEDED_BIT = np.uint64(1 << 63)
 
 PointArray = NDArray[np.complex128]
 """Time + 1j * value. NumPy orders complex numbers by their real part, and then by their imaginary part."""
-LabelArray = NDArray[np.uint32]
+LabelArray = NDArray[np.uint64]
+"""See `create_label`."""
 Mask = NDArray[np.bool_]
 
 
@@ -55,7 +62,7 @@ class SeriesStore:
         self._starts: IndexArray = np.zeros(0, np.int64)
         self._capacities: IndexArray = np.zeros(0, np.int64)
         self._points: PointArray = np.zeros(1, np.complex128)
-        self._file_labels: LabelArray = np.zeros(1, np.uint32)
+        self._file_labels: LabelArray = np.zeros(1, np.uint64)
         self._allocated_count = 0
         self._latest_time = -np.inf
         """Of the series that are not known columns."""
@@ -75,11 +82,16 @@ class SeriesStore:
             self.max_count = max_count
             self._evict_observations(np.flatnonzero(self.counts > max_count))
 
-    def get_observations(self, series_index: int) -> tuple[FloatArray, FloatArray, LabelArray]:
+    def get_observations(self, series_index: int) -> tuple[FloatArray, FloatArray, NDArray[np.uint32]]:
         """Return copies of the sorted times, the values and the file labels."""
         segment = slice(start := self._starts[series_index], start + self.counts[series_index])
         points = self._points[segment]
-        return points.real.copy(), points.imag.copy(), self._file_labels[segment].copy()
+        return points.real.copy(), points.imag.copy(), self._file_labels[segment].astype(np.uint32)
+
+    def mark_superseded(self, series_index: int) -> Mask:
+        """Mark the observations of `get_observations` whose time has a value that was read later."""
+        start = self._starts[series_index]
+        return np.asarray(self._file_labels[start : start + self.counts[series_index]] >= _SUPERSEDED_BIT)
 
     def get_last_times(self, series_indices: IndexArray) -> FloatArray:
         """None of the series is empty."""
@@ -102,21 +114,74 @@ class SeriesStore:
         """An observation of a known column is stored if its time is, with any value."""
         return self._find_offsets(self._mask_known_values(observations))[1]
 
-    def add_observations(self, observations: Observations) -> Mask:
-        """Mark the observations that were new and are retained. Of equal ones, that is the first."""
+    def add_observations(self, observations: Observations, is_in_read_order: bool = True) -> Mask:
+        """Mark the observations that were new and are retained. Of equal ones, that is the first.
+
+        Without `is_in_read_order`, they supersede nothing, as those of `export_observations` must not.
+        """
         is_known, items = self.is_known[observations.series_indices], self._mask_known_values(observations)
         self._latest_time = observations.points.real.max(where=~is_known, initial=self._latest_time)
         items = items.select(order := _sort_observations(items))
         offsets, is_repeat = self._find_offsets(items)
         is_repeat[1:] |= (np.diff(items.series_indices) == 0) & (items.points[1:] == items.points[:-1])
+        is_revision = np.zeros(len(order), np.bool_)
+        is_revision[order] = self._mark_repeated_times(items, offsets) if is_in_read_order else False
         is_retained = self._insert_observations(items.select(~is_repeat), offsets[~is_repeat])
         self.expired_count += int(np.count_nonzero(~is_retained))
         is_new = np.zeros(len(order), np.bool_)
         is_new[order[~is_repeat]] = is_retained
-        self.replace_known_values(observations.select(is_known))
+        self._replace_known_values(observations.select(is_known))
+        self._supersede_values(observations.select(is_revision & ~is_known))
         return is_new
 
-    def replace_known_values(self, observations: Observations) -> None:
+    def _mark_repeated_times(self, items: Observations, offsets: IndexArray) -> Mask:
+        """Mark the sorted `items` whose time is stored, or is that of another item."""
+        times, counts = items.points.real, self.counts[items.series_indices]
+        indices = self._starts[items.series_indices] + offsets
+        is_repeated = (offsets > 0) & (self._points.real[indices - 1] == times)
+        is_repeated |= (offsets < counts) & (self._points.take(indices, mode="clip").real == times)
+        is_pair = (np.diff(items.series_indices) == 0) & (np.diff(times) == 0)
+        is_repeated[1:] |= is_pair
+        is_repeated[:-1] |= is_pair
+        return np.asarray(is_repeated)
+
+    def _supersede_values(self, observations: Observations) -> None:
+        """`observations` were added, and are in the order of reading."""
+        if not len(observations.points):
+            return
+        offsets, is_stored = self._find_offsets(observations)
+        items, offsets = observations.select(is_stored), offsets[is_stored]
+        indices, labels = self._starts[items.series_indices] + offsets, self._file_labels
+        own = np.flatnonzero((labels[indices] ^ items.file_labels) & _FILE_BITS == 0)
+        own = own[_find_last_items(indices[own])]
+        labels[indices[own]] = items.file_labels[own]
+        times, counts = items.points.real, self.counts[items.series_indices]
+        has_others = (offsets > 0) & (self._points.real[indices - 1] == times)
+        has_others |= (offsets + 1 < counts) & (self._points.take(indices + 1, mode="clip").real == times)
+        items, indices = items.select(has_others), indices[has_others]
+        first_offsets, stop_offsets = (
+            self._find_offsets(items._replace(points=create_points(times[has_others], value)))[0]
+            for value in (_ANY_VALUE, np.inf)
+        )
+        lasts = _find_last_items(firsts := self._starts[items.series_indices] + first_offsets)
+        sizes = (stop_offsets - first_offsets)[lasts]
+        members = _expand_ranges(firsts[lasts], sizes)
+        labels[members] |= _SUPERSEDED_BIT
+        labels[indices[lasts]] &= ~_SUPERSEDED_BIT
+        differences = labels[members] ^ np.repeat(items.file_labels[lasts], sizes)
+        is_edited = (differences & _FILE_BITS == 0) & (differences & _PARTITION_BITS != 0)
+        self._delete_points(np.repeat(items.series_indices[lasts], sizes)[is_edited], members[is_edited])
+
+    def _delete_points(self, series_indices: IndexArray, indices: IndexArray) -> None:
+        """`indices` increase. Only the stored points after them move."""
+        series, firsts, deleted_counts = np.unique(series_indices, return_index=True, return_counts=True)
+        tail_counts = self._starts[series] + self.counts[series] - indices[firsts]
+        old = _expand_ranges(indices[firsts], tail_counts)
+        old, new = old[~np.isin(old, indices)], _expand_ranges(indices[firsts], tail_counts - deleted_counts)
+        self._points[new], self._file_labels[new] = self._points[old], self._file_labels[old]
+        self.counts[series] -= deleted_counts
+
+    def _replace_known_values(self, observations: Observations) -> None:
         """Give each stored time the last value that `observations`, all of known columns, have for it."""
         if not len(observations.points):
             return
@@ -177,7 +242,7 @@ class SeriesStore:
         if len(known := np.flatnonzero(self.is_known[series] & (evicted_counts > 0))):
             limits = np.full(len(known), complex(self._latest_time, np.inf))
             past_counts, _ = self._find_offsets(
-                Observations(series[known], limits, np.zeros(len(known), np.uint32))
+                Observations(series[known], limits, np.zeros(len(known), np.uint64))
             )
             evicted_counts[known] = np.maximum(past_counts - self.max_count, 0)
         self.counts[series] -= evicted_counts
@@ -196,7 +261,7 @@ class SeriesStore:
         if self._allocated_count + self._capacities[series].sum() > len(points):
             series, self._allocated_count = np.argsort(self._starts, kind="stable"), 0
             size = (capacity := int(self._capacities.sum())) + capacity // SPARE_CAPACITY_DIVISOR
-            self._points, self._file_labels = np.zeros(size, np.complex128), np.zeros(size, np.uint32)
+            self._points, self._file_labels = np.zeros(size, np.complex128), np.zeros(size, np.uint64)
         ends = self._allocated_count + np.cumsum(self._capacities[series])
         old_starts, counts = self._starts[series], self.counts[series]
         self._starts[series], self._allocated_count = ends - self._capacities[series], int(ends[-1])
@@ -220,13 +285,27 @@ def _sort_observations(observations: Observations) -> IndexArray:
     return order
 
 
+def create_label(file_label: int, source_name: str, partition: str) -> int:
+    """From the low bits: 32 of `file_label`, 16 of the name, 15 of the partition, and `_SUPERSEDED_BIT`."""
+    name_hash, partition_hash = (
+        zlib.crc32(text.encode(errors="replace")) for text in (source_name, partition)
+    )
+    return file_label | name_hash % (1 << 16) << 32 | partition_hash % (1 << 15) << 48
+
+
+def _find_last_items(keys: IndexArray) -> IndexArray:
+    """Return the index of each key's last occurrence, in the order of the keys."""
+    order = np.argsort(keys, kind="stable")
+    return np.asarray(order[np.diff(keys[order], append=-1) != 0])
+
+
 def list_distinct(indices: IndexArray) -> IndexArray:
     """`np.unique` hashes integers, which is slower than sorting them."""
     indices = np.sort(indices)
     return np.asarray(indices[np.diff(indices, prepend=-1) != 0])
 
 
-def create_points(times: FloatArray, values: FloatArray) -> PointArray:
+def create_points(times: FloatArray, values: FloatArray | float) -> PointArray:
     points = np.empty(len(times), np.complex128)
     points.real, points.imag = times, values
     return points

@@ -1,8 +1,8 @@
 """Relates the slots of a series to Unix times: directly, by the calendar, or by a time table."""
 
 import calendar
-from datetime import UTC, datetime, timedelta
-from functools import partial
+from datetime import UTC, datetime, timedelta, tzinfo
+from functools import lru_cache, partial
 
 import numpy as np
 
@@ -16,6 +16,10 @@ MAX_LEAD = 1 / 6
 """A row may precede its slot by this share of an interval, as after a clock change at six-hour steps."""
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 SECONDS = TimeScale(1.0, 0.0)
+MIN_LOCAL_INTERVAL_S = 5400
+"""A clock change moves no slot of an hour or less."""
+_MAX_ZONE_TIME = 3e10
+"""A later or earlier time gets the offset of this one, so that `datetime` does not overflow."""
 
 
 class TimeTable:
@@ -47,9 +51,29 @@ class TimeTable:
         return np.asarray(np.interp(indices, self.indices, self.times) + excess * self.scale.unit_s)
 
 
-def scale_unix_times(times: FloatArray) -> tuple[FloatArray, TimeScale]:
-    """Return the sorted `times` in a unit in which they are evenly spaced, and its scale."""
-    return _count_months(times) or (times, SECONDS)
+def scale_unix_times(
+    times: FloatArray, zone: tzinfo | None = None, interval_s: float | None = None
+) -> tuple[FloatArray, TimeScale]:
+    """Return the sorted `times` in a unit in which they are evenly spaced, and its scale.
+
+    `zone` and `interval_s` are those of the schema.
+    """
+    if zone is None or (local_times := _find_local_times(times, zone, interval_s)) is None:
+        return _count_months(times) or (times, SECONDS)
+    times, scale = _count_months(local_times) or (local_times, SECONDS)
+    return times, _create_local_scale(scale, zone)
+
+
+def compute_zone_offsets(times: FloatArray, zone: tzinfo) -> FloatArray:
+    """Only the times of a day with a clock change are converted one by one."""
+    days, inverse = np.unique(times // SECONDS_PER_DAY * SECONDS_PER_DAY, return_inverse=True)
+    offsets, next_offsets = (
+        np.array([_get_offset(zone, day) for day in starts.tolist()])[inverse]
+        for starts in (days, days + SECONDS_PER_DAY)
+    )
+    has_change = offsets != next_offsets
+    offsets[has_change] = [_get_offset(zone, time) for time in times[has_change].tolist()]
+    return offsets
 
 
 def count_trailing_slots(
@@ -70,6 +94,45 @@ def count_trailing_slots(
         similar_count = np.count_nonzero((lead_time / 2 < lead_times) & (lead_times < 2 * lead_time))
         slot_count -= bool(lead_time > MAX_LEAD * interval or similar_count >= MIN_CONFLICT_COUNT)
     return max(int(slot_count), axis.trailing_slot_count)
+
+
+@lru_cache(maxsize=1 << 15)
+def _get_offset(zone: tzinfo, time: float, is_local: bool = False) -> float:
+    time = max(-_MAX_ZONE_TIME, min(time, _MAX_ZONE_TIME))
+    moment = EPOCH + timedelta(seconds=time)
+    offset = (moment.replace(tzinfo=zone) if is_local else moment.astimezone(zone)).utcoffset()
+    return offset.total_seconds() if offset else 0.0
+
+
+def _find_local_times(times: FloatArray, zone: tzinfo, interval_s: float | None) -> FloatArray | None:
+    """Return the times of the zone's clock, if the slots are days or parts of a day on that clock."""
+    if not (differences := np.diff(times)).any():
+        return None
+    period_s = float(np.median(differences[differences > 0]))
+    interval_s = interval_s or period_s
+    daily_count = SECONDS_PER_DAY / interval_s
+    if interval_s <= MIN_LOCAL_INTERVAL_S or (
+        daily_count > 1 and abs(daily_count - round(daily_count)) > 0.1
+    ):
+        return None
+    local_times = np.maximum.accumulate(times + compute_zone_offsets(times, zone))
+    if period_s > MIN_LOCAL_INTERVAL_S:  # The rows at a clock change show which clock they follow.
+        unit_s = min(period_s, SECONDS_PER_DAY)
+        ratios = np.stack([differences, np.diff(local_times)]) / unit_s
+        utc_error, local_error = np.abs(ratios - np.rint(ratios)).sum(axis=1)
+        if utc_error < local_error - 1e-6:
+            return None
+    return local_times
+
+
+@lru_cache(maxsize=64)
+def _create_local_scale(scale: TimeScale, zone: tzinfo) -> TimeScale:
+    def convert_times(times: FloatArray) -> FloatArray:
+        local_times = scale.get_unix_times(times)
+        offsets = [_get_offset(zone, time, True) for time in np.ravel(local_times).tolist()]
+        return np.asarray(local_times - np.reshape(offsets, np.shape(local_times)))
+
+    return scale._replace(convert_times=convert_times, is_local=True)
 
 
 def _count_months(times: FloatArray) -> tuple[FloatArray, TimeScale] | None:

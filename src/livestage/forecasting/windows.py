@@ -23,6 +23,9 @@ MIN_OBSERVATION_COUNT = 24
 MAX_REDRAW_COUNT = 64
 """For a series that has only gaps, such as a counter whose polls all failed. Then the window has no loss."""
 MAX_NORMALIZED_VALUE = 20.0
+"""Of the model's inputs, and of the targets that it trains on."""
+MAX_SCORED_VALUE = 1e30
+"""Sums of such errors fit in float32."""
 MIN_RELATIVE_SCALE = 1e-3
 MIN_SCALE = 1e-30
 
@@ -60,8 +63,13 @@ def state_known_columns(schema: Schema, options: AnyWindowOptions) -> Schema:
     return structs.replace(schema, columns=schema.columns | roles)
 
 
-def read_windows(origins: Sequence[tuple[Series, int]], options: AnyWindowOptions) -> Windows:
-    """Each origin is a series and the slot of the first target. A series without slots gives zeros."""
+def read_windows(
+    origins: Sequence[tuple[Series, int]], options: AnyWindowOptions, is_scored: bool = False
+) -> Windows:
+    """Each origin is a series and the slot of the first target. A series without slots gives zeros.
+
+    With `is_scored`, the horizon has the first revision of each known value, as a later one may be hindsight.
+    """
     planning, offsets = get_planning(options), np.arange(-options.context_length, options.horizon)
     shape, count = (len(origins), len(offsets)), planning.covariate_count
     covariates = np.zeros((*shape, count), np.float32) if count else None
@@ -71,7 +79,7 @@ def read_windows(origins: Sequence[tuple[Series, int]], options: AnyWindowOption
             values[row], is_observed[row] = series.get_values(slots := first_target + offsets)
             if covariates is not None:
                 covariates[row], is_known[row] = compute_covariates(
-                    series, slots, options.context_length, planning
+                    series, slots, options.context_length, planning, is_scored
                 )
     return Windows(values, is_observed, is_known, covariates)
 
@@ -189,10 +197,11 @@ def sample_batch(
     seed: int,
     draw: int,
     skipped_fraction: float = 0.0,
+    is_scored: bool = False,
 ) -> dict[str, NDArray[Any]]:
     """Return batch number `draw`, with equal weight for each series. It depends on no earlier draw.
 
-    No target is in the first `skipped_fraction` of its series.
+    No target is in the first `skipped_fraction` of its series. With `is_scored`, no target is clipped.
     """
     generator = np.random.default_rng([seed, draw])
     origins = []
@@ -208,10 +217,22 @@ def sample_batch(
         split_index = int(series.slots.searchsorted(series.get_split_slot(skipped_fraction)))
         first_index = max(min(options.context_length, count // 2), min(split_index, count - 1))
         origins.append((series, series.slots[generator.integers(first_index, count)]))
-    values, is_observed, is_known, covariates = read_windows(origins, options)
-    return build_window_batch(values, is_observed & is_known, options, covariates)
+    values, is_observed, is_known, covariates = read_windows(origins, options, is_scored)
+    batch = build_window_batch(values, is_observed & is_known, options, covariates)
+    if is_scored:
+        history, target = np.hsplit(values, [options.context_length])
+        batch["is_observed"] &= (has_unit := mark_scorable(history))
+        batch["target"] = _normalize_values(target, history, np.where(has_unit, MAX_SCORED_VALUE, 0.0))
+    return batch
 
 
-def _normalize_values(values: FloatArray, history: FloatArray) -> NDArray[np.float32]:
+def mark_scorable(history: FloatArray) -> NDArray[np.bool_]:
+    """A score's unit is the history's deviation, so a constant history has no score."""
+    return np.asarray(np.ptp(history, axis=1, keepdims=True) > 0)
+
+
+def _normalize_values(
+    values: FloatArray, history: FloatArray, limit: FloatArray | float = MAX_NORMALIZED_VALUE
+) -> NDArray[np.float32]:
     offset, scale = compute_normalization(history)
-    return np.clip((values - offset) / scale, -MAX_NORMALIZED_VALUE, MAX_NORMALIZED_VALUE).astype(np.float32)
+    return np.clip((values - offset) / scale, -limit, limit).astype(np.float32)

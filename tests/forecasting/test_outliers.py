@@ -1,0 +1,150 @@
+"""Forecasts and scores of series that have outliers, outages, revised plans or a short history."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+
+from livestage.feed.files.opening import open_source
+from livestage.feed.notices import Notices
+from livestage.feed.schema import Role, Schema
+from livestage.forecasting.batcher import WindowBatcher
+from livestage.forecasting.dataset import load_series
+from livestage.forecasting.evaluation import Forecaster
+from livestage.forecasting.fleet_forecast import FleetForecaster
+from livestage.forecasting.forecast import iterate_forecasts
+from livestage.forecasting.model import TrafficForecaster
+from livestage.forecasting.outliers import replace_outliers
+from livestage.forecasting.planning_options import Planning
+from livestage.forecasting.proposal import propose_series
+from livestage.forecasting.scoring import evaluate_forecaster
+from livestage.forecasting.series import Series
+from livestage.forecasting.windows import WindowOptions
+from livestage.protocol.batches import decode_batch
+
+
+def create_traffic(count=672, level=1000.0):
+    noise = np.random.default_rng(0).normal(0, 0.03, count)
+    return level * (1 + 0.6 * np.sin(2 * np.pi * np.arange(count) / 96) + noise)
+
+
+def create_series(values, name="a"):
+    return Series(name, np.arange(len(values)), values, 900.0)
+
+
+def forecast_from_snapshot(model, module, series):
+    return [row.value for row in iterate_forecasts(Forecaster(model, module), [series])]
+
+
+def forecast_from_fleet(model, module, series):
+    def predict(build_batches, result_kind):
+        return [module(torch.tensor(batch["history"])).detach().numpy() for batch in build_batches(None)], 1
+
+    fleet = FleetForecaster.__new__(FleetForecaster)
+    fleet.options, fleet._client, fleet._predict_options = model.options, SimpleNamespace(predict=predict), {}
+    fleet._follow_update = lambda manifest: False
+    return fleet.forecast_series(lambda _: [series]).forecasts[0].values[:, 0]
+
+
+@pytest.mark.parametrize("forecast", [forecast_from_snapshot, forecast_from_fleet])
+@pytest.mark.parametrize(
+    ("slots", "factor", "log_scale"),
+    [
+        ([-1], 100, False),
+        ([-1], 10, False),
+        ([-1], -100, False),
+        ([-3, -2, -1], 1e4, False),
+        ([-2], 100, False),
+        ([-300, -96, -40], 1e6, False),
+        (range(-60, -54), 1e6, False),
+        ([-1], 0, True),
+        ([-1], 1e6, True),
+    ],
+)
+def test_outlier_is_forecast_as_a_gap_is(forecast, slots, factor, log_scale):
+    model, values = TrafficForecaster(log_scale=log_scale, block_count=1), create_traffic(level=1e9)
+    module, kept = model.build_stage(0, 1), np.delete(np.arange(672), slots)
+    filled = Series("a", kept, values[kept], 900.0).get_values(np.arange(672))[0]
+    values[slots] *= factor
+    expected = forecast(model, module, create_series(filled))
+    np.testing.assert_array_equal(forecast(model, module, create_series(values)), expected)
+
+
+@pytest.mark.parametrize(
+    ("slots", "factor"),
+    [
+        ([], 1),
+        ([-1], 2),
+        (range(-4, 0), 100),
+        (range(-50, 0), 100),
+        (range(-50, 0), 0),
+        (range(20, 336, 96), 100),
+    ],
+)
+def test_new_level_or_daily_peak_is_no_outlier(slots, factor):
+    values = create_traffic(336)
+    values[list(slots)] *= factor
+    np.testing.assert_array_equal(replace_outliers(values[None])[0], values)
+
+
+def create_median_forecaster(log_scale):
+    """Its interval is 5% around the value of the day before."""
+
+    def predict_values(history, _):
+        spread = np.array([-0.05, 0, 0.05])
+        values = history[:, -96:-84, None]
+        return values + spread if log_scale else values * (1 + spread)
+
+    options = WindowOptions(336, 12, 1, log_scale, Planning(quantiles=(0.1, 0.5, 0.9)))
+    return SimpleNamespace(options=options, predict_values=predict_values)
+
+
+@pytest.mark.parametrize("log_scale", [False, True])
+@pytest.mark.parametrize(
+    ("slots", "factor"), [(range(-9, -6), 0), (range(-108, -96), 0), (range(-9, -6), 1e6)]
+)
+def test_missed_outage_or_outlier_widens_no_quantile_beyond_the_traffic(log_scale, slots, factor):
+    highest = (values := create_traffic(level=1e9)).max()
+    values[slots] *= factor
+    rows = list(iterate_forecasts(create_median_forecaster(log_scale), [create_series(values)]))
+    assert all(1.2 * row.value < row.quantiles[-1] <= 2.2 * highest for row in rows)
+
+
+def test_validation_has_unclipped_targets_and_no_constant_history(tmp_path):
+    values = np.concatenate([np.zeros(40), 1000 + np.arange(40) % 2, [1e6], 1000 + np.arange(19) % 2])
+    lines = [f"{1_800_000_000 + 900 * index},{value}\n" for index, value in enumerate(values)]
+    (path := tmp_path / "a.csv").write_text("".join(["time,load\n", *lines]))
+    batcher = WindowBatcher(WindowOptions(2, 1, 1000, False), None, 0, Notices())
+    source = open_source(path, Schema(), Notices(), propose_series)
+    batch = decode_batch(batcher.build_validation_batches(source, 0.0, 1)[0])
+    assert batch["target"][batch["is_observed"]].max() == pytest.approx(1e6, rel=0.01)
+    assert (batch["is_observed"][:, 0] == batch["history"].any(axis=1)).all()
+
+
+def test_baseline_is_compared_on_the_series_that_have_it():
+    forecaster = SimpleNamespace(
+        options=WindowOptions(8, 12, 1, False),
+        predict_values=lambda history, _: history[:, -1:].repeat(12, 1),
+    )
+    older = [create_series(create_traffic(96 * 10), name) for name in "ab"]
+    expected = evaluate_forecaster(forecaster, older)
+    actual = evaluate_forecaster(forecaster, [*older, create_series(create_traffic(96), "new")])
+    assert actual.improvement == pytest.approx(expected.improvement) and actual.improvement < -1
+    daily, weekly = actual.partial_means
+    assert (daily.name, daily.model) == ("mean of the 2 with day before", expected.mean.model)
+    assert weekly.week_before == expected.mean.week_before is not None
+
+
+def test_horizon_is_scored_without_the_hindsight_of_a_revised_plan(tmp_path):
+    """The load is the known column's last value, and the model forecasts that column."""
+    values, lines = create_traffic(200, 10).round(2), ["time,cell,load,weather\n"]
+    lines += (f"{1_800_000_000 + 900 * index},a,,{value + 5}\n" for index, value in enumerate(values))
+    lines += (f"{1_800_000_000 + 900 * index},a,{value},{value}\n" for index, value in enumerate(values))
+    (path := tmp_path / "a.csv").write_text("".join(lines))
+    forecaster = SimpleNamespace(
+        options=WindowOptions(8, 4, 1, False, Planning(known_columns=("weather",))),
+        predict_values=lambda _, covariates: np.sinh(covariates[:, 8:, 0].astype(np.float64)),
+    )
+    evaluation = evaluate_forecaster(forecaster, load_series(path, Schema(columns={"weather": Role.KNOWN})))
+    assert evaluation.mean.model == pytest.approx(5 / values[:160].std(), rel=1e-3)
