@@ -344,7 +344,7 @@ def run_soak(options: argparse.Namespace) -> list[str]:
     output.mkdir(parents=True, exist_ok=True)
     sampler = Sampler(output / SAMPLES_FILE)
     scenario = create_scenario(options.duration_s, options.step_period_s, options.reclaim_count, options.seed)
-    run_options = RunOptions(output_directory=output, work_directory=options.work_directory)
+    run_options = RunOptions(output_directory=output, work_directory=options.work_directory, priority="idle")
     with ExitStack() as cleanup:
         report = SoakRunner(scenario, run_options, lambda message: print(message, flush=True)).run()
     print(format_summary(report))

@@ -160,11 +160,11 @@ groups:
           summary: "A worker has a problem or is quarantined. Run livestage status --workers."
       - alert: LivestageSlowHolder
         expr: |
-          max by (job) (job:livestage_condition:max{kind="slow_holder"})
+          max by (job) (job:livestage_condition:max{kind=~"slow_holder|worker_starved"})
         for: 10m
         labels: {severity: notice}
         annotations:
-          summary: "One holder delays most commits. Run livestage status."
+          summary: "A holder delays most commits, or gets no CPU time. Run livestage status."
       - alert: LivestageBacklogHigh
         expr: |
           max by (job) (job:livestage_condition:max{kind="backlog_high"})

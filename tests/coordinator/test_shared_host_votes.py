@@ -92,6 +92,8 @@ def test_slow_calls_on_one_server_are_no_slow_batch(servers, is_slow):
         for index, server in enumerate(servers)
     ]
     holders[2].report.slow_step = 0
+    for holder in holders:
+        holder.is_starved = False
     assignment = StageAssignment((("w0", "w1", "w2"),), ((),), ((),))
     assert is_step_slow(StageWorkers(holders), 5, assignment) == is_slow
 

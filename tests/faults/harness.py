@@ -31,6 +31,8 @@ FINAL_FEED_S = 0.5
 DRAIN_DEADLINE_S = 300.0
 DEFAULT_SHARD_COUNT = 1
 """The option `--sharded` raises it."""
+PRIORITY = "normal"
+"""The option `--idle-priority` replaces it by the workers' default."""
 
 
 @dataclass(frozen=True)
@@ -141,7 +143,9 @@ class FaultRun(ScenarioRunner):
         fleet = ScenarioFleet(server_count=server_count, link_mbps=(setup.link_mbps,))
         scenario = Scenario(name=body.__name__, duration_s=MAX_DURATION_S, job=job, fleet=fleet)
         self.stopped_nodes = [f"server-{i}" for i in range(server_count - setup.stopped_count, server_count)]
-        options = RunOptions(output_directory=output_directory, stopped_nodes=tuple(self.stopped_nodes))
+        options = RunOptions(
+            output_directory=output_directory, priority=PRIORITY, stopped_nodes=tuple(self.stopped_nodes)
+        )
         super().__init__(scenario, options, lambda message: print(message, flush=True))
 
     def _create_workload(self):

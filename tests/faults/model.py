@@ -1,7 +1,7 @@
 """A model with dropout, BatchNorm and a long warm-up, in which a test can stop a worker at an exact point.
 
 While the file `<gate_directory>/<pid>.<phase>` exists, that worker blocks in that phase of its next step.
-A worker's process id is also the process group of its executor. While `<gate_directory>/slow` exists, every
+A worker's process id is also the process group of its template. While `<gate_directory>/slow` exists, every
 forward pass takes `SLOW_PASS_S` longer.
 """
 
@@ -25,9 +25,16 @@ MAX_FEATURE = 1000.0
 RANGE_ERROR = f"features exceed {MAX_FEATURE}"
 
 
+def get_worker_pid():
+    """An executor with idle priority has a session of its own, and `os.getppid` gives model code no id."""
+    if os.sched_getscheduler(0) != os.SCHED_BATCH:
+        return os.getpgrp()
+    return os.getpgid(int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[1]))
+
+
 def wait_at_gate(gate_directory, phase, step, weight=None):
     """On arrival, write `step`, the executor's process id and the address of `weight` to `<gate>.reached`."""
-    gate = Path(gate_directory, f"{os.getpgrp()}.{phase}")
+    gate = Path(gate_directory, f"{get_worker_pid()}.{phase}")
     if gate.exists():
         arrival = {"step": step, "pid": os.getpid(), "address": None if weight is None else weight.data_ptr()}
         Path(f"{gate}.new").write_text(json.dumps(arrival))

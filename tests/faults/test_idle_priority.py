@@ -35,6 +35,21 @@ def start_on_core(run, name, core):
     os.sched_setaffinity(run.wait_until(lambda: list_children(pid), "the template")[0], [core])
 
 
+def set_cores(run, name, cores):
+    pids = [run.cluster.get_pid(name)]
+    for pid in pids:
+        with contextlib.suppress(OSError):  # An executor or a thread has exited.
+            for thread_id in os.listdir(f"/proc/{pid}/task"):
+                os.sched_setaffinity(int(thread_id), cores)
+            pids += list_children(pid)
+
+
+def restart_with_default_priority(run, name):
+    run.cluster.configure_worker(name, priority="idle")
+    run.kill_nodes([name])
+    run.start_nodes([name])
+
+
 def wait_for_idle_executor(run, name):
     (template_pid,) = list_children(run.cluster.get_pid(name))
 
@@ -69,3 +84,50 @@ def test_busy_server_takes_over_a_drained_stage_and_returns_after_a_crash(tmp_pa
             run.wait_for_commits()
 
     run_fault_test(tmp_path, run_body, stage_count=1, has_exact_holders=True, stopped_count=1)
+
+
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_idle_spare_replaces_a_starved_holder_which_returns_after_the_load(tmp_path, shard_count):
+    """The other workers keep the normal priority, since other tests would starve them too."""
+
+    def list_starved_workers(status):
+        return {worker.name for worker in status.workers if worker.is_starved}
+
+    def run_body(run):
+        run.wait_for_steady_state()
+        cores, (busy_spare, idle_spare) = os.sched_getaffinity(0), run.stopped_nodes
+        busy_holder, idle_holder = run.get_holders(0)
+        restart_with_default_priority(run, busy_holder)
+        run.wait_for_commits()
+        wait_for_idle_executor(run, busy_holder)
+        run.cluster.configure_worker(busy_spare, priority="idle")
+        run.start_nodes([busy_spare])
+        run.wait_until(lambda: run.get_spares() == [busy_spare], "the spare")
+        busy_names = {busy_holder, busy_spare}
+        with run.record_fault(busy_names, "impaired"):
+            with run_competitor(max(cores)):
+                for name in busy_names:
+                    set_cores(run, name, [max(cores)])
+                status = run.wait_for_status(
+                    lambda item: list_starved_workers(item) == busy_names, "starvation"
+                )
+                assert any(busy_holder in condition.message for condition in status.conditions)
+                run.start_nodes([idle_spare])
+                run.wait_until(
+                    lambda: set(run.get_holders(0)) == {idle_holder, idle_spare}, "the replacement"
+                )
+                run.wait_for_commits()
+                assert not run.get_migrations(busy_spare)
+                assert not run.read_events(busy_holder, "executor_interrupted")
+            for name in busy_names:
+                set_cores(run, name, cores)
+            run.wait_for_status(lambda item: not list_starved_workers(item), "the end of the load")
+            run.wait_for_commits(run.kill_nodes([idle_spare]))
+            for name in busy_names:  # Other tests would keep an idle executor from the backlog.
+                run.cluster.configure_worker(name, priority="normal")
+                run.kill_nodes([name])
+                run.start_nodes([name])
+                run.wait_for_commits()
+
+    settings = {"has_exact_holders": True, "spare_count": 2, "stopped_count": 2, "shard_count": shard_count}
+    run_fault_test(tmp_path, run_body, stage_count=1, **settings)

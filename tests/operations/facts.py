@@ -225,6 +225,7 @@ CASES = [
     (create_facts(last_commit_time=UNIX_TIME - 1200), "feed_idle", "critical", "20 min"),
     (create_facts(tail=1000), "backlog_high", "warning", "900 batches"),
     (create_facts(tail=550, backlog_byte_share=0.99), "backlog_high", "warning", "99% of the queue's bytes"),
+    (create_facts({"w1": {"is_starved": True}}), "worker_starved", "notice", "no CPU time on w1"),
     (
         create_facts(slow_holder=SlowHolder(stage=0, worker="w1", delay_s=1.5)),
         "slow_holder",

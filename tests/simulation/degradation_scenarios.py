@@ -94,6 +94,27 @@ def run_zone_outages(simulation: Simulation) -> None:
         simulation.require_full_stages()
 
 
+def run_starved_servers(simulation: Simulation) -> None:
+    """P4: any servers are starved for good, if each stage keeps or can get two others. One may crash too."""
+    cluster, generator = simulation.cluster, simulation.random
+    simulation.warm_up()
+    holders = _choose_holders(simulation)
+    nodes = generator.choice((holders, holders[1:], holders[:1], generator.sample(cluster.workers, 2)))
+    for _ in range(len(nodes) + 1 if simulation.settings.host_worker_count > 1 else 0):
+        cluster.start_node(cluster.add_worker())
+    while len(cluster.workers) - len(nodes) <= 2 * simulation.settings.shape.stage_count:
+        cluster.start_node(cluster.add_worker())
+    simulation.scheduler.run_for(generator.uniform(1, 6))
+    simulation.faults.start_until_heal(lambda: simulation.faults.starve_servers(nodes))
+    simulation.require_progress("starvation")
+    simulation.scheduler.run_for(generator.choice((0, 5, 40)))
+    if len(others := [node for node in _choose_holders(simulation) if node not in nodes]) > 1:
+        cluster.kill_node(generator.choice(others), is_power_loss=True)
+        simulation.require_progress("crash_beside_starved_servers")
+    if simulation.scheduler.coverage["executor_interrupted"] or simulation.scheduler.coverage["halted"]:
+        raise Violation("starvation", "starved time counted as a hang")
+
+
 def run_slow_coordinators(simulation: Simulation) -> None:
     """P4: the leader's event loop, or that of every coordinator, is late by up to 2 s. Elections end."""
     cluster, history = simulation.cluster, simulation.history

@@ -1,17 +1,52 @@
 """Faults that leave a node running and mostly reachable, so that no heartbeat shows them."""
 
+import math
 from collections.abc import Callable
 
 import msgspec
 
 from livestage.protocol.messages import Message
+from livestage.protocol.timeouts import TIMEOUTS
+from livestage.worker.actions import StarvationChanged
 from tests.simulation.faults import FaultInjector
 from tests.simulation.network import LinkFault
-from tests.simulation.node import Node
+from tests.simulation.node import Node, Process
 
 MAX_PACKET_BYTES = 1400
 RUN_INTERVAL_S = 0.1
 """For this long a slow coordinator runs between two pauses."""
+STARVED_SLOWDOWN = 70.0
+"""An executor with idle priority gets 1.4% of a core beside a busy process."""
+
+
+def start_starvation(node: Node) -> Callable[[], None]:
+    """Let other processes use all CPU time of `node`. Return the function that ends that.
+
+    Like `StarvationMeter`, each process of the node reports the start and the end a few ticks later.
+    """
+    scheduler, end_s, slowdown = node.scheduler, math.inf, node.compute_slowdown
+    reported: tuple[Process | None, bool] = (None, False)
+
+    def report_starvation() -> None:
+        nonlocal reported
+        is_starved, process = scheduler.now < end_s + TIMEOUTS.retry_s, node.process
+        if process is not None and reported != (process, is_starved):
+            reported = (process, is_starved)
+            process.run(process.machine.handle_event, (StarvationChanged(is_starved, float(is_starved)),))
+        if is_starved:
+            scheduler.call_later(TIMEOUTS.tick_s, report_starvation)
+        else:
+            node.is_starved = False
+
+    def end_starvation() -> None:
+        nonlocal end_s
+        end_s, node.compute_slowdown = scheduler.now, min(1.0, slowdown)
+        scheduler.log_event(node.name, "simulator.starvation_ended")
+
+    scheduler.log_event(node.name, "simulator.starvation")
+    node.compute_slowdown, node.is_starved = STARVED_SLOWDOWN, True
+    scheduler.call_later(TIMEOUTS.lag_s + TIMEOUTS.tick_s, report_starvation)
+    return end_starvation
 
 
 class DegradationInjector(FaultInjector):
@@ -25,6 +60,18 @@ class DegradationInjector(FaultInjector):
             lambda: self.lose_large_packets(self._choose_node()),
             lambda: self.stop_servers(self._choose_zone()),
             lambda: self.slow_down_processes(choose((cluster.coordinators, [choose(cluster.coordinators)]))),
+        ]
+
+    def starve_servers(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            if not node.is_starved:
+                self._undo_later(start_starvation(node))
+
+    def list_starvations(self) -> list[Callable[[], None]]:
+        choose, cluster = self._random.choice, self._cluster
+        return [
+            lambda: self.starve_servers([self._choose_worker()]),
+            lambda: self.starve_servers(choose((self._choose_zone(), cluster.workers))),
         ]
 
     def refuse_connections(self, node: Node) -> None:

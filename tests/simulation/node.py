@@ -49,6 +49,7 @@ class Node:
         self.sync_s = generator.uniform(0.001, 0.008)
         self.disk_slowdown = 1.0
         self.compute_slowdown = 1.0
+        self.is_starved = False
         self.reply_delay_s = 0.0
         """From the end of an executor call to its callback. Only a queued call runs meanwhile."""
         self.has_faulty_processor = False

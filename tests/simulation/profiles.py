@@ -409,6 +409,13 @@ def run_backups(simulation: Simulation) -> None:
     backups.run_backups(simulation)
 
 
+def run_starved_chaos(simulation: Simulation) -> None:
+    """Starvation overlaps with faults of every other kind."""
+    simulation.warm_up()
+    disturb_cluster(simulation, simulation.random.uniform(5, 25), simulation.faults.list_starvations())
+    heal_and_require_progress(simulation, "faults")
+
+
 def end_with_healing(run_scenario: Callable[[Simulation], None]) -> Callable[[Simulation], None]:
     def run_profile(simulation: Simulation) -> None:
         run_scenario(simulation)
@@ -442,6 +449,8 @@ PROFILES: dict[str, tuple[int, Callable[[Simulation], None]]] = {
     "halted_reclaim": (0, run_halted_reclaim),
     "coordinators": (0, run_coordinator_changes),
     **{name: (0, run_profile) for name, run_profile in (DEGRADATION_PROFILES | PHASE_CRASH_PROFILES).items()},
+    "starved_servers": (0, end_with_healing(degradation_scenarios.run_starved_servers)),
+    "starved_chaos": (0, run_starved_chaos),
 }
 """Name to percentage of seeds, and function."""
 

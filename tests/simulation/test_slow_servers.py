@@ -10,13 +10,12 @@ import pytest
 
 from livestage.coordinator import shard_votes
 from livestage.coordinator.leader.assignments import Assignments
-from livestage.protocol.environment import Lane
 from livestage.protocol.messages import SUM_SHARD, GradientPayload
 from livestage.protocol.shards import StageAssignment
 from livestage.protocol.timeouts import TIMEOUTS
-from livestage.worker.actions import StarvationChanged
 from livestage.worker.gradient_fetcher import GradientFetcher
 from livestage.worker.speed_meter import SpeedMeter
+from tests.simulation.degradations import start_starvation
 from tests.simulation.mutation import Substitution, mutate
 from tests.simulation.node import Node
 from tests.simulation.reference_fleet import ReferenceFleet, create_reference_simulation
@@ -79,19 +78,7 @@ def test_slow_holder_costs_no_more_than_its_absence(resource: str, holder_count:
     check_slow_holder_loses_its_shard(resource, holder_count)
 
 
-def starve_executor(node: Node) -> None:
-    """Like `StarvationMeter`, report it after three ticks of calls, and only until the executor is idle."""
-
-    def report_starvation(tick_count: int) -> None:
-        tick_count = tick_count + 1 if node.process.lanes[Lane.COMPUTE] else 0
-        node.process.machine.handle_event(StarvationChanged(tick_count > 3))
-        node.scheduler.call_later(TIMEOUTS.tick_s, report_starvation, tick_count)
-
-    node.compute_slowdown = 70.0
-    report_starvation(0)
-
-
-def measure_longest_step(inject_fault: Callable[[Node], None], holder_count: int) -> float:
+def measure_longest_step(inject_fault: Callable[[Node], object], holder_count: int) -> float:
     with start_fleet(holder_count) as simulation:
         inject_fault(get_sources(simulation)[0])
         return max(run_steps(simulation, 1) for _ in range(4))
@@ -100,7 +87,7 @@ def measure_longest_step(inject_fault: Callable[[Node], None], holder_count: int
 @pytest.mark.parametrize("holder_count", [3, 5])
 def test_starved_holder_costs_no_more_than_a_frozen_one(holder_count: int) -> None:
     frozen_s = measure_longest_step(lambda node: node.process.pause(), holder_count)
-    assert measure_longest_step(starve_executor, holder_count) < frozen_s + TIMEOUTS.lag_s
+    assert measure_longest_step(start_starvation, holder_count) < frozen_s + TIMEOUTS.lag_s
 
 
 def test_holder_that_is_fast_again_gets_a_shard_back() -> None:

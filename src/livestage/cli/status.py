@@ -234,6 +234,7 @@ def _format_workers(status: ClusterStatus) -> str:
             "draining": worker.is_draining,
             "quarantined": worker.is_quarantined,
             "permanent": worker.is_permanent,
+            "starved": worker.is_starved,
         }
         notes = [name for name, is_set in flags.items() if is_set] + (
             [worker.problem] if worker.problem else []

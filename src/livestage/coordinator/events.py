@@ -25,7 +25,7 @@ _UNRECORDED_CONDITIONS = (
     ConditionKind.STARTING,
 )
 """The log, an incident or the election says the same."""
-_RECORDED_NOTICES = (ConditionKind.FEED_IDLE, ConditionKind.SLOW_HOLDER)
+_RECORDED_NOTICES = (ConditionKind.FEED_IDLE, ConditionKind.SLOW_HOLDER, ConditionKind.WORKER_STARVED)
 _UNRECORDED_INCIDENTS = ("halted", "halt_ended")
 _NOTICE_INCIDENTS = ("control", "log_repaired")
 

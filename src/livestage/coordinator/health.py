@@ -42,7 +42,7 @@ CERTIFICATE_WARNING_S = 90 * 86400.0
 DISK_WARNING_DAYS = 7
 
 CRITICAL, WARNING, NOTICE = Severity.CRITICAL, Severity.WARNING, Severity.NOTICE
-_HEADLINE_NOTICES = (Kind.PAUSED, Kind.FEED_IDLE, Kind.SLOW_HOLDER)
+_HEADLINE_NOTICES = (Kind.PAUSED, Kind.FEED_IDLE, Kind.WORKER_STARVED, Kind.SLOW_HOLDER)
 _HALT_ADVICE = {
     HaltReason.STAGE_LOST: (
         "Restart or uncordon a server that held the stage, with its disk. If every copy is gone, run "
@@ -115,7 +115,8 @@ def list_conditions(facts: CoordinatorFacts) -> tuple[Condition, ...]:
     """
     conditions = [*_check_store(facts), *_check_coordinators(facts), *_check_storage(facts)]
     if isinstance(facts, ClusterFacts):
-        conditions += [*_check_progress(facts), *_check_speeds(facts), *_check_feed(facts)]
+        conditions += [*_check_progress(facts), *_check_starvation(facts)]
+        conditions += [*_check_speeds(facts), *_check_feed(facts)]
         conditions += [*_check_workers(facts), *_check_links(facts), *_check_backup(facts)]
     return tuple(sorted(conditions, key=lambda condition: list(Severity).index(condition.severity)))
 
@@ -339,6 +340,9 @@ def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
                 f"Model code still runs on every holder of {format_stages(facts.slow_stages)}. "
                 "Wait, or run `livestage skip-step` if it hangs."
             )
+        if starved_names := _list_starved_members(facts, [s for s in facts.stages if s.is_starved]):
+            message += f" It waits for {format_names(starved_names)}, where other processes use all CPU time."
+            advice = _get_starvation_advice(facts)
         if facts.is_waiting_for_logs:
             advice = "No majority of coordinators has the recent steps in its log. Check their disks."
         yield Condition(Kind.STEP_STUCK, CRITICAL, message, advice, elapsed_s=facts.step_wait_s)
@@ -370,7 +374,8 @@ def _describe_halt(halt: Halt) -> Condition:
 
 
 def _count_spares(facts: ClusterFacts) -> int:
-    return sum(w.role is Role.SPARE and w.is_live and not (w.is_draining or w.problem) for w in facts.workers)
+    spares = (worker for worker in facts.workers if worker.role is Role.SPARE and worker.is_live)
+    return sum(not (worker.is_draining or worker.problem or worker.is_starved) for worker in spares)
 
 
 def _get_replacement_advice(facts: ClusterFacts, stages: list[StageStatus]) -> str:
@@ -429,6 +434,31 @@ def _get_idle_time(facts: ClusterFacts) -> float:
 
 def _get_feed_period(facts: ClusterFacts) -> float:
     return facts.longest_commit_interval_s if facts.feed_period_s is None else facts.feed_period_s
+
+
+def _list_starved_members(facts: ClusterFacts, stages: Sequence[StageStatus]) -> list[str]:
+    names = {name for stage in stages for name in stage.holders + stage.learners}
+    return [worker.name for worker in facts.workers if worker.is_starved and worker.name in names]
+
+
+def _get_starvation_advice(facts: ClusterFacts) -> str:
+    workers = (w for w in facts.workers if w.is_live and w.role is not Role.RELEASED and not w.is_draining)
+    if sum(not (worker.is_starved or worker.problem) for worker in workers) >= QUORUM_SIZE * len(
+        facts.stages
+    ):
+        return "Other servers take over by themselves. Starved servers resume work when their load ends."
+    return (
+        "Too few servers have idle CPU time. Start or uncordon others, wait until the load ends, or set "
+        'priority = "normal" if the other processes may be slowed.'
+    )
+
+
+def _check_starvation(facts: ClusterFacts) -> Iterator[Condition]:
+    if names := _list_starved_members(facts, facts.stages):
+        message = f"Other processes leave no CPU time on {format_names(names)}."
+        if indexes := [stage.stage for stage in facts.stages if stage.is_starved]:
+            message += f" The commits of {format_stages(indexes)} depend on that time."
+        yield Condition(Kind.WORKER_STARVED, NOTICE, message, _get_starvation_advice(facts))
 
 
 def _check_speeds(facts: ClusterFacts) -> Iterator[Condition]:

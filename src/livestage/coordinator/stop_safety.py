@@ -67,7 +67,7 @@ def _describe_problems(problems: Mapping[str, str], names: Iterable[str]) -> str
 
 
 def _check_workers(facts: ClusterFacts, stopped: set[str], problems: Mapping[str, str]) -> Iterator[str]:
-    leaving = stopped | {worker.name for worker in facts.workers if worker.is_draining or worker.problem}
+    leaving = stopped | {w.name for w in facts.workers if w.is_draining or w.problem or w.is_starved}
     hosts = facts.get_worker_hosts()
     lost_stages = [stage.stage for stage in facts.stages if facts.head and not stage.holders]
     for stage in facts.stages:

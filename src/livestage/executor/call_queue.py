@@ -57,9 +57,9 @@ class CallQueue:
         self._preempt_calls()
         self._start_tasks()
 
-    def get_busy_pid(self) -> int:
-        """Return the id of the executor's process while it has a task, or 0."""
-        executor = None if self.executor_idle.is_set() else self._last_executor
+    def get_executor_pid(self) -> int:
+        """Return the id of the executor's process, or 0."""
+        executor = self._last_executor
         process = executor.get_running_process() if isinstance(executor, ProcessExecutor) else None
         return 0 if process is None else process.pid
 

@@ -12,6 +12,7 @@ import functools
 import math
 import os
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from livestage.protocol.messages import View
@@ -21,6 +22,8 @@ from livestage.storage.io_priority import IDLE_IO_PRIORITY, set_io_priority
 MAX_NICENESS = 19
 INFERENCE_NICE_INCREMENT = 8
 """With only idle time, a saturated holder never finishes a refresh. See journal/fleet-inference.md."""
+INFERENCE_CPU_SHARE = 0.14
+"""What that increment gives beside training."""
 _AUTOGROUP_RETRY_INTERVAL_S = 0.02
 _AUTOGROUP_ATTEMPT_COUNT = 100
 
@@ -80,3 +83,24 @@ def yield_to_training() -> None:
     else:
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         os.nice(INFERENCE_NICE_INCREMENT)
+
+
+def compute_inference_pause(cpu_s: float, wait_s: float) -> float:
+    """Return the pause after which a call has had `INFERENCE_CPU_SHARE` of the time in which it competed."""
+    return max(0.0, min(cpu_s, wait_s) * (1 / INFERENCE_CPU_SHARE - 1) - wait_s)
+
+
+@contextlib.contextmanager
+def limit_inference_share() -> Iterator[None]:
+    """Two executors with idle priority can each have an autogroup, and those share a core equally."""
+    start_cpu_s, start_wait_s = time.thread_time(), _read_core_wait_s()
+    yield
+    time.sleep(compute_inference_pause(time.thread_time() - start_cpu_s, _read_core_wait_s() - start_wait_s))
+
+
+def _read_core_wait_s() -> float:
+    """Return for how long the calling thread has been runnable without a core."""
+    try:
+        return int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
+    except OSError:  # The kernel lacks `CONFIG_SCHED_INFO`.
+        return 0.0

@@ -25,7 +25,7 @@ from livestage.executor.activation_reserve import ActivationReserve
 from livestage.executor.channel import Channel, ChannelClosedError, Envelope
 from livestage.executor.lifetime import STACK_DUMP_SIGNAL, ignore_worker_signals
 from livestage.executor.messages import PRESERVED_ERRORS, Failure, ImageReference, Reply, Request
-from livestage.executor.priority import yield_to_other_processes, yield_to_training
+from livestage.executor.priority import limit_inference_share, yield_to_other_processes, yield_to_training
 from livestage.protocol.digests import Buffer
 from livestage.protocol.errors import InvalidInputError, InvariantError
 from livestage.protocol.executors import TemplateRefusalError
@@ -73,6 +73,7 @@ class _StageServer:
     def __init__(self, manifest: JobManifest, refusal: str | None, stage: int, is_replaying: bool) -> None:
         self._manifest = manifest
         self._is_replaying = is_replaying
+        self._is_inference = False
         self._refusal = refusal
         self._stage = stage
         self._decoder = msgspec.msgpack.Decoder(Request)
@@ -116,6 +117,9 @@ class _StageServer:
         if request.step:
             self._executor.select_shard(request.step, request.shard)
         match request.method:
+            case "forward" if request.has_idle_priority and self._is_inference:
+                with limit_inference_share():
+                    return Reply(), self._executor.forward(request.index, envelope.payload), []
             case "forward":
                 with self._activation_reserve.measure_forward_pass():
                     return Reply(), self._executor.forward(request.index, envelope.payload), []
@@ -157,6 +161,7 @@ class _StageServer:
                 self._executor.prepare()
             case "prepare_inference":
                 yield_to_training()
+                self._is_inference = True
                 options = msgspec.msgpack.decode(envelope.payload, type=InferenceOptions)
                 self._executor = InferenceExecutor(self._manifest, self._stage, options)
                 self._executor.prepare()

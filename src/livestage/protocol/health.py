@@ -55,6 +55,7 @@ class ConditionKind(enum.Enum):
     LOW_REDUNDANCY = "low_redundancy"
     FLEET_TOO_SMALL = "fleet_too_small"
     SLOW_HOLDER = "slow_holder"
+    WORKER_STARVED = "worker_starved"
     WORKER_PROBLEM = "worker_problem"
     WORKER_QUARANTINED = "worker_quarantined"
 

@@ -190,7 +190,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     has_missed_view: bool = False
     """A `ViewDelta` since the last view did not apply to it."""
     is_starved: bool = False
-    """Other processes have kept the executor from the CPU for `TIMEOUTS.lag_s`."""
+    """Other processes leave an executor with idle priority no CPU time. A spare reports that too."""
     disk_version: int = 0
     """That of a checkpoint of `disk_stage`, which tells the split that the stage number refers to."""
     split_image: StoredStage | None = None

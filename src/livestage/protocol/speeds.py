@@ -11,7 +11,7 @@ class HolderSpeed(Struct, frozen=True, array_like=True):
     piece_s: float
     """Encoding the pieces of one shard, whatever its size."""
     update_s: float
-    """Loading the sums, and the update."""
+    """Loading the sums, the update, and the wait for a slow disk."""
     link_s: float
     """What the delay and the queue of its link add to a shard."""
 

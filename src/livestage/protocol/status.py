@@ -73,6 +73,8 @@ class WorkerStatus(Struct, frozen=True, kw_only=True):
     is_revoked: bool = False
     is_joined: bool = False
     """It has joined with a token, and renews its certificate by itself."""
+    is_starved: bool = False
+    """Other processes leave its server no CPU time."""
 
 
 class StageStatus(Struct, frozen=True, kw_only=True):
@@ -85,6 +87,8 @@ class StageStatus(Struct, frozen=True, kw_only=True):
     """Members that the leader does not hear."""
     shards: tuple[tuple[str, ...], ...] = ()
     """By shard, the live holders that compute it in the next step. Empty in a job with one shard."""
+    is_starved: bool = False
+    """Its commits need a starved holder."""
     needs_two_hosts: bool = False
     """Holders that share a host count as one copy."""
 

@@ -111,6 +111,8 @@ class ImageCorrupted(NamedTuple):
 class StarvationChanged(NamedTuple):
     is_starved: bool
     """See `Heartbeat.is_starved`."""
+    wait_share: float
+    """The part of the time in which the executor's call waits for a core."""
 
 
 class Ticked:

@@ -201,8 +201,8 @@ class WorkerMachine:
                 callback()
             case actions.DrainRequested(reason, timeout_s):
                 self._update_drain(reason, timeout_s)
-            case actions.StarvationChanged(is_starved):
-                self._report.is_starved = is_starved
+            case actions.StarvationChanged():
+                self._report.record_starvation(event)
             case actions.ImageCorrupted(version, detail):
                 self._report.record_corruption(detail)
                 if self.session is not None:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from livestage.executor.call_queue import CallQueue
 from livestage.executor.installations import RevisedExecutor, TemplateInstallations
 from livestage.executor.startup_drain import StartupDrain
-from livestage.executor.starvation import StarvationMeter
+from livestage.executor.starvation import CpuSample, StarvationMeter, read_sample
 from livestage.protocol.config_files import load_manifest
 from livestage.protocol.errors import LivestageError
 from livestage.protocol.job import JobManifest
@@ -93,12 +93,13 @@ def _read_process_start_time() -> float:
 
 
 async def _report_starvation(worker: Worker, environment: AsyncioEnvironment, queue: CallQueue) -> None:
-    meter, was_starved = StarvationMeter(), False
+    meter, sample, reported = StarvationMeter(), CpuSample(time.monotonic()), StarvationChanged(False, 0.0)
     while True:
+        sample = read_sample(queue.get_executor_pid(), not queue.executor_idle.is_set(), sample)
+        meter.add_sample(sample)
+        if (event := StarvationChanged(meter.is_starved, meter.wait_share)) != reported:
+            environment.run_callback(worker.handle_event, reported := event)
         await asyncio.sleep(TIMEOUTS.tick_s)
-        if meter.detect_starvation(queue.get_busy_pid(), time.monotonic()) != was_starved:
-            was_starved = not was_starved
-            environment.run_callback(worker.handle_event, StarvationChanged(was_starved))
 
 
 async def _serve(

@@ -1,13 +1,14 @@
 """The figures and problems of one incarnation, which heartbeats carry to the leader."""
 
 import enum
+import math
 
 from msgspec.structs import replace
 
 from livestage.protocol.errors import CorruptDataError
 from livestage.protocol.messages import View, WorkerCounters
 from livestage.storage.files import DAMAGE_ERRNOS
-from livestage.worker.actions import Outbox
+from livestage.worker.actions import Outbox, StarvationChanged
 
 
 class FileKind(enum.Enum):
@@ -23,6 +24,9 @@ class Report:
         self.counters = WorkerCounters()
         self.last_corruption: str | None = None
         self.is_starved = False
+        self.cpu_wait_share = 0.0
+        """See `StarvationChanged.wait_share`."""
+        self._starvation_end_time = -math.inf
         self._outbox = outbox
         self._disk_errors: dict[FileKind, str] = {}
 
@@ -33,6 +37,14 @@ class Report:
     def add_counts(self, **increments: float) -> None:
         totals = {name: getattr(self.counters, name) + increment for name, increment in increments.items()}
         self.counters = replace(self.counters, **totals)
+
+    def record_starvation(self, event: StarvationChanged) -> None:
+        if self.is_starved:
+            self._starvation_end_time = self._outbox.now
+        self.is_starved, self.cpu_wait_share = event
+
+    def was_starved_within(self, duration_s: float) -> bool:
+        return self.is_starved or self._outbox.now - duration_s < self._starvation_end_time
 
     def record_refusal(self, refusal: str | None) -> None:
         self.refusal = refusal

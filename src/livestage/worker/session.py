@@ -4,6 +4,8 @@ A worker's key gives access only to what its role needs: state and step records 
 to operators, gradients to the members only, and `publication.py` sends tensors to the adjacent stages only.
 """
 
+from msgspec.structs import replace
+
 from livestage.protocol import messages
 from livestage.protocol.environment import is_operator
 from livestage.protocol.errors import CorruptDataError, check_invariant
@@ -224,7 +226,10 @@ class StageSession:
         return self._rollback.create_report(self._keeper.has_reserved_disk_space())
 
     def estimate_speed(self) -> HolderSpeed | None:
-        return self._context.speed_meter.estimate_speed()
+        """Each vote waits for a step record's write, which takes up to a tick on any disk."""
+        speed = self._context.speed_meter.estimate_speed()
+        disk_s = self._keeper.records.write_latency_s - TIMEOUTS.tick_s
+        return replace(speed, update_s=speed.update_s + disk_s) if speed and disk_s > 0 else speed
 
     def get_transfer_s(self) -> dict[str, float]:
         return self._inputs.streams.meter.transfer_s

@@ -122,7 +122,7 @@ class StepRun:
 
     def handle_task(self, event: TaskFinished) -> None:
         self.compute_s += event.duration_s
-        if event.result is not PREEMPTED:
+        if event.result is not PREEMPTED and not self._context.report.was_starved_within(event.duration_s):
             self._context.speed_meter.record_call(self.spec, event.task, event.duration_s)
         if self.shards is None or isinstance(event.task, BeginStep | LoadSum | ApplyUpdate):
             self.replay_s += event.duration_s

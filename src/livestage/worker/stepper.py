@@ -325,7 +325,8 @@ class Stepper:
 
     def handle_tick(self, view: View) -> None:
         run = self._find_task_run(self._context.outbox.get_running_task(Lane.COMPUTE))
-        self.watchdog.handle_tick(None if run is None else run.step, self.last_compute_s, view)
+        step, wait_share = None if run is None else run.step, self._context.report.cpu_wait_share
+        self.watchdog.handle_tick(step, self.last_compute_s, view, wait_share)
         if view.pending or view.head > self.version:
             self._is_idle_reload = False
         self._start_due_load()

@@ -62,7 +62,7 @@ class Watchdog:
         """The time without a call. `None` unless a restart has yet to show whether the slow call recurs."""
         self._task: Task | None = None
         self._running_s = 0.0
-        """Counted in ticks, so that a pause of the whole server is no hang."""
+        """Counted in ticks, less the wait for a core. So neither a pause nor a busy server is a hang."""
         self._attempts: dict[int, _Attempts] = {}
 
     def get_hang_duration(self, step: int) -> float:
@@ -76,9 +76,12 @@ class Watchdog:
         if self._idle_s is not None and _get_call_key(task) == self._restarted_calls[-1]:
             self.hung_step, self._idle_s = self._restarted_step, None
 
-    def handle_tick(self, running_step: int | None, last_compute_s: float, view: View) -> None:
+    def handle_tick(
+        self, running_step: int | None, last_compute_s: float, view: View, cpu_wait_share: float = 0.0
+    ) -> None:
+        elapsed_s = TIMEOUTS.tick_s * (1 - cpu_wait_share)
         task, step = self._outbox.get_running_task(Lane.COMPUTE), running_step or _NO_STEP
-        self._running_s = self._running_s + TIMEOUTS.tick_s if task is self._task else 0.0
+        self._running_s = self._running_s + elapsed_s if task is self._task else 0.0
         self._task, self.slow_step = task, _NO_STEP
         attempts = self._attempts.setdefault(step, _Attempts())
         if step != _NO_STEP:
@@ -101,7 +104,7 @@ class Watchdog:
         if self._restarted_step == step != self.hung_step and not (view.is_step_slow or is_requested):
             attempts.returned_s = attempts.shared_s
         if view.is_step_slow and step == view.head + 1:
-            attempts.shared_s = max(attempts.shared_s + TIMEOUTS.tick_s, self._running_s)
+            attempts.shared_s = max(attempts.shared_s + elapsed_s, self._running_s)
             if is_requested and self._running_s > max(restart_s, OVERDUE_STEP_FACTOR * attempts.returned_s):
                 self._restart_call(task, step)
         elif is_requested:  # Another holder's call had hung, so the shared duration is no estimate.

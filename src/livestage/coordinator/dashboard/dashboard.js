@@ -32,7 +32,7 @@ async function fetchJson(path) {
 function renderHealth() {
   const hasProblem = status.state === "running" && ["warning", "critical"].includes(status.severity);
   const isIdle = status.is_idle && (!hasProblem || status.conditions[0].kind === "feed_idle");
-  const isSlow = status.conditions[0]?.kind === "slow_holder";
+  const isSlow = ["slow_holder", "worker_starved"].includes(status.conditions[0]?.kind);
   const halt = status.halt;
   const isLoading = halt?.stages.length > 0 && halt.loading_stages.length === halt.stages.length;
   const label = isIdle ? "idle" : isLoading ? "loading" : hasProblem ? status.severity : isSlow ? "slow" : status.state;

@@ -32,11 +32,13 @@ function createWorker(worker, status, migration) {
     worker.zone && `zone ${worker.zone}`,
     worker.software_version && `version ${worker.software_version}`,
     worker.is_permanent && "never reclaimed",
+    worker.is_starved && "other processes use all its CPU time",
     worker.problem,
   ].filter(Boolean).join("\n");
   const style = `--progress: ${migration ? getProgress(migration) : "0%"}`;
-  return createElement("span", { class: `worker ${state}${slow || (worker.problem && worker.is_live) ? " faulty" : ""}`, "data-key": worker.name, title, style }, worker.name,
+  return createElement("span", { class: `worker ${state}${slow || worker.is_starved || (worker.problem && worker.is_live) ? " faulty" : ""}`, "data-key": worker.name, title, style }, worker.name,
     slow && createElement("small", {}, `${formatSeconds(slow.delay_s)} late`),
+    worker.is_starved && createElement("small", {}, "starved"),
     worker.drain_deadline && createElement("small", {}, describeDeadline(worker.drain_deadline - status.unix_time)),
     worker.replacement_delay_s && createElement("small", {}, `awaited for ${formatDuration(Math.ceil(worker.replacement_delay_s))} more`));
 }

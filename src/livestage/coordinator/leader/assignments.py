@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.committer import Committer
 from livestage.coordinator.leader.controls import count_step_shards, get_step_layout
+from livestage.coordinator.leader.diagnosis import Activity, Diagnosis, get_activity
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
 from livestage.coordinator.leader.health import Health, has_reported_fault
 from livestage.coordinator.leader.layouts import Layouts
@@ -37,7 +38,7 @@ class _StageWork:
     planned: StageAssignment
     current: StageAssignment
     blocked_holders: set[str] = field(default_factory=set)
-    """Those that have reported in this step that their inputs do not arrive, or that they are starved."""
+    """Those that have reported in this step that their inputs do not arrive."""
     is_overdue: bool = False
     """It then keeps its further holders, also once their votes have confirmed every shard."""
     had_one_holder: bool = False
@@ -76,6 +77,7 @@ class Assignments:
         clock: StepClock,
         committer: Committer,
         health: Health,
+        diagnosis: Diagnosis,
     ) -> None:
         self.partly_reached_stages: set[int] = set()
         """Each of their holders serves every shard, since an adjacent stage reaches only some of them."""
@@ -87,6 +89,7 @@ class Assignments:
         self._clock = clock
         self._committer = committer
         self._health = health
+        self._diagnosis = diagnosis
         self._candidates: dict[int, _Candidates] = {}
         """By stage. Each commit replaces them, since it updates the speeds."""
         self._steps: dict[int, list[_StageWork]] = {}
@@ -174,7 +177,7 @@ class Assignments:
             if work.current != work.planned:
                 names = {name for names in work.planned.reducers for name in names} - {*record.voters[index]}
                 for worker in stage.holders:
-                    if worker.is_responsive and worker.member.name in names:
+                    if worker.is_responsive and worker.member.name in names and not worker.is_starved:
                         self._avoided_holders[worker.member.name] = now + TIMEOUTS.absence_s
         # The step that this commit makes runnable can start before the next `update_stages`.
         if self._candidates:
@@ -211,7 +214,7 @@ class Assignments:
             and workers[name].member.role is Role.HOLDER
         }
         is_stuck = (self._clock.get_running_s(now) or 0.0) > self._health.get_stuck_timeout()
-        self._is_blocked = is_stuck or bool(self._fleet.get_short_stages())
+        self._is_blocked = is_stuck or bool(self._fleet.get_short_stages() or self._diagnosis.starved_stages)
         self._update_overdue_count()
         next_step, changed_stages = self._state.head + 1, set()
         # A holder starts a step only after it has applied the previous one, for which it then votes.
@@ -231,7 +234,10 @@ class Assignments:
         return changed_stages
 
     def _list_usable_holders(self, stage: StageWorkers) -> list[WorkerState]:
-        responsive = [worker for worker in stage.holders if worker.is_responsive]
+        """A starved holder gets work only if the live others cannot commit."""
+        unstarved = [worker for worker in stage.get_unstarved_holders() if self._is_working(worker)]
+        is_starved_needed = count_hosts(unstarved) < QUORUM_SIZE
+        responsive = [w for w in stage.holders if w.is_responsive and (is_starved_needed or not w.is_starved)]
         return _prefer_holders(responsive, [worker for worker in responsive if self._is_working(worker)])
 
     def _is_working(self, worker: WorkerState) -> bool:
@@ -267,6 +273,12 @@ class Assignments:
 
     def count_shards(self, step: int) -> int:
         return count_step_shards(self._state, self._context.job, step)
+
+    def lacks_leading_holders(self, stage: int, step: int) -> bool:
+        """Return whether holders of `stage` compute more shards than the layout of `step` gives them."""
+        holder_count = len(self._fleet.stages[stage].get_unstarved_holders())
+        layout = get_step_layout(self._state, step)
+        return QUORUM_SIZE <= holder_count < self.layouts.count_holders(layout)
 
     def _plan_assignment(self, index: int, step: int) -> StageAssignment:
         job, candidates, shard_count = self._context.job, self._candidates[index], self.count_shards(step)
@@ -327,11 +339,10 @@ class Assignments:
         job, stage = self._context.job, self._fleet.stages[index]
         counts: list[int] = [job.computations_per_shard] * len(work.planned.sources)
         if is_next_step:
-            work.blocked_holders.update(
-                w.member.name
-                for w in holders
-                if w.report and (w.report.is_waiting_for_input or w.report.is_starved)
-            )
+            if not self._diagnosis.starved_stages:
+                work.blocked_holders |= {
+                    w.member.name for w in holders if get_activity(w) is Activity.CUT_OFF
+                }
             for shard in self._find_overdue_groups(index) if self._overdue_count else ():
                 counts[shard] += self._overdue_count
                 work.is_overdue = True
@@ -377,8 +388,7 @@ class Assignments:
     def _update_overdue_count(self) -> None:
         stuck_s = self._health.get_stuck_time() or 0.0
         is_due = stuck_s > compute_backoff(self._health.get_stuck_timeout(), self._overdue_count)
-        # If all of a stage's holders compute, the batch is the cause, and further shards would only add time.
-        if is_due and not any(stage.are_all_computing() for stage in self._fleet.stages):
+        if is_due and not self._diagnosis.is_wait_explained():
             self._overdue_count += 1
 
 

@@ -1,16 +1,17 @@
 """Finds the live holders whose work does not reach commits. Placement does not count them.
 
-Such a holder lacks links, withholds a vote, contradicts its peer or is late in every step. Its own progress
-ends that, and a new generation does not.
+Such a holder lacks links or CPU time, withholds a vote, contradicts its peer, keeps failing or is late in
+every step. Its own progress ends that, and a new generation does not. `diagnosis.py` says who only waits.
 
 P4's 30 s fit one copy of a large state, but not two in series. So a step that waits for a copy runs once
 more, which shows whether another stage needs one too. See journal/reconciler.md.
 """
 
 from livestage.coordinator.context import Context
+from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.commit_delays import CommitDelays
 from livestage.coordinator.leader.committer import MAX_SILENT_RERUNS, Committer, StepVotes, VotePhase
-from livestage.coordinator.leader.controls import count_step_shards
+from livestage.coordinator.leader.diagnosis import Diagnosis
 from livestage.coordinator.leader.fleet import Fleet, WorkerState, count_hosts
 from livestage.coordinator.leader.health import Health, get_current_failure, has_reported_fault
 from livestage.coordinator.leader.late_holders import LateHolders
@@ -34,6 +35,8 @@ class Effectiveness:
         committer: Committer,
         migrations: Migrations,
         health: Health,
+        diagnosis: Diagnosis,
+        assignments: Assignments,
     ) -> None:
         self.problems: dict[str, str] = {}
         """Of the ineffective holders."""
@@ -46,6 +49,8 @@ class Effectiveness:
         self._committer = committer
         self._migrations = migrations
         self._health = health
+        self._diagnosis = diagnosis
+        self._assignments = assignments
         self._late_holders = LateHolders(fleet)
         self.commit_delays = CommitDelays(fleet, context.get_time())
         self._unlinked_times: dict[str, float] = {}
@@ -84,10 +89,10 @@ class Effectiveness:
 
     def handle_commit(self) -> None:
         now, waits_s = self._context.get_time(), self._committer.quorum_waits_s
-        # Commits wait for holders with several shards, which is no evidence against them.
-        evidence_s = {} if any(map(self._has_serial_shards, range(len(self._fleet.stages)))) else waits_s
         head, step_time_s = self._state.head, self._clock.step_time_s or 0.0
-        self._late_holders.handle_commit(head, evidence_s, step_time_s, now)
+        stages = range(len(self._fleet.stages))
+        is_wait_expected = bool(self._diagnosis.starved_stages) or any(map(self._has_serial_shards, stages))
+        self._late_holders.handle_commit(head, waits_s, step_time_s, now, is_wait_expected)
         self.commit_delays.handle_commit(self._late_holders.list_delays(head, waits_s, step_time_s), now)
         self._no_copy_time, self.tied_holders, self._is_tie_lasting = now, {}, False
 
@@ -99,28 +104,34 @@ class Effectiveness:
         self._record_copies(counted, is_overdue)
         if is_overdue and (halt is not None or self.is_copy_awaited() or self._lacks_working_holders()):
             self._clock.record_outage(now)  # Without evidence of a fault, the job may be that slow.
-        if is_overdue or self._fleet.get_short_stages():
+        if is_overdue or self._fleet.get_short_stages() or self._diagnosis.starved_stages:
             self._blocked_head = self._state.head
         holders = {w.member.name for stage in self._fleet.stages for w in stage.holders if w.is_live}
         for records in (self._unlinked_times, self._owed_votes):
             for name in records.keys() - holders:
                 del records[name]
         self._late_holders.expire_evidence(now)
-        blocking_stage = self._find_blocking_stage(counted)
+        is_due, is_stuck = (
+            self._clock.runnable_step > self._state.head,
+            self._health.get_stuck_time() is not None,
+        )
+        awaited_stages = [
+            index for index in range(len(counted)) if is_due and self._lacks_votes(index, counted)
+        ]
+        delaying_names = self._diagnosis.find_delaying_holders(counted, awaited_stages, is_stuck)
         old_problems = self.problems
         self.problems = {
             name: old_problems[name] for name in self._late_holders.evidence_times if name in old_problems
         }
         for index, stage in enumerate(self._fleet.stages):
             self._record_gradient_links(index)
-            is_awaited = self._is_stage_awaited(index, counted)
             for worker in stage.get_live_holders():
                 name = worker.member.name
                 self._record_links(worker, index)
                 if name in counted[index]:
                     self._owed_votes.pop(name, None)
                 else:
-                    self._record_vote(worker, bool(counted[index]), is_awaited, index == blocking_stage)
+                    self._record_vote(worker, bool(counted[index]), name in delaying_names)
                 if problem := self._find_problem(name, index, is_overdue or name in old_problems):
                     self.problems[name] = problem
                     if name not in old_problems:
@@ -140,13 +151,17 @@ class Effectiveness:
     def _find_problem(self, name: str, stage: int, is_overdue: bool) -> str | None:
         now, timeout_s = self._context.get_time(), self._health.get_stuck_timeout()
         step, owed_s = self._owed_votes.get(name, (0, 0.0))
+        if name in self._diagnosis.excluded_names:
+            return "gets no CPU time"
         if now - self._unlinked_times.get(name, now) > timeout_s:
             return "reaches no holder of an adjacent stage"
         if is_overdue and owed_s > timeout_s / 2:
             return f"casts no vote for step {step}"
         if self._is_tie_lasting and name in self._list_tied_holders(stage):
             return f"and another holder compute different results for step {self._state.head + 1}"
-        return "delays every commit" if name in self._late_holders.evidence_times else None
+        if name in self._late_holders.evidence_times:
+            return "delays every commit"
+        return "is repeatedly silent, starved or behind" if self._diagnosis.is_unstable(name) else None
 
     def _list_tied_holders(self, stage: int) -> list[str]:
         """If the stage's further holders have not decided the tie either, only one of them counts."""
@@ -176,50 +191,20 @@ class Effectiveness:
                 blamed = [worker.member.name for worker in holders if worker.member.name in late_times]
                 late_times[(blamed or names)[0]] = now
 
-    def _record_vote(self, worker: WorkerState, has_votes: bool, is_awaited: bool, is_blocking: bool) -> None:
-        """The clock runs while the holder's inputs exist, or it is the likeliest reason why they do not."""
-        name, report = worker.member.name, worker.report
+    def _record_vote(self, worker: WorkerState, has_votes: bool, is_delaying: bool) -> None:
+        name = worker.member.name
         step, owed_s = self._owed_votes.get(name, (self._state.head + 1, 0.0))
-        is_slower = has_votes and worker.member.promotion_version < self._state.head
-        could_vote = is_slower or (report is not None and not report.is_computing)
         if worker.version >= step:
             self._owed_votes.pop(name, None)
         elif get_current_failure(worker, self._state):
             if has_votes:  # The batch is not the cause.
                 self._owed_votes[name] = (step, self._health.get_stuck_timeout())
-        elif (is_awaited and could_vote) or (is_blocking and not self._is_ready(worker)):
+        elif is_delaying:
             self._owed_votes[name] = (step, owed_s + self._elapsed_s)
 
     def _lacks_votes(self, stage: int, counted: StepVotes) -> bool:
         has_quorum = self._fleet.is_quorum(counted[stage]) and stage not in self.tied_holders
         return not has_quorum or bool(self._committer.find_unconfirmed_groups(stage))
-
-    def _is_stage_awaited(self, stage: int, counted: StepVotes) -> bool:
-        """Return whether the commit waits for `stage`, although the adjacent stages have voted."""
-        is_due = self._clock.runnable_step > self._state.head
-        has_inputs = all(counted[index] for index in list_adjacent_stages(self._fleet, stage))
-        return is_due and has_inputs and self._lacks_votes(stage, counted)
-
-    def _find_blocking_stage(self, counted: StepVotes) -> int | None:
-        """Return the stage with the fewest ready holders, if a stuck step lacks two there.
-
-        If all of a stage's holders compute, the batch is the cause, and would delay a further holder too.
-        """
-        stages = self._fleet.stages
-        if self._health.get_stuck_time() is None or any(stage.are_all_computing() for stage in stages):
-            return None
-        counts = {
-            index: count_hosts(filter(self._is_ready, stage.get_live_holders()))
-            for index, stage in enumerate(stages)
-            if self._lacks_votes(index, counted)
-        }
-        stage = min(counts, key=counts.__getitem__, default=None)
-        return stage if stage is not None and counts[stage] < QUORUM_SIZE else None
-
-    def _is_ready(self, worker: WorkerState) -> bool:
-        report = worker.report
-        is_idle = report is not None and not (report.is_waiting_for_input or report.is_computing)
-        return is_idle and worker.version >= self._state.head
 
     def _record_ties(self, counted: StepVotes) -> None:
         """A single tie can be a transient fault, but a stage that lacks holders needs one anyway."""
@@ -256,11 +241,8 @@ class Effectiveness:
             has_head = worker.version >= self._state.head
             return is_linked and has_head and not has_reported_fault(worker, self._state)
 
-        holders = (stage.get_live_holders() for stage in self._fleet.stages)
+        holders = (stage.get_unstarved_holders() for stage in self._fleet.stages)
         return any(count_hosts(filter(is_working, workers)) < QUORUM_SIZE for workers in holders)
 
     def _has_serial_shards(self, stage: int) -> bool:
-        holder_count = len(self._fleet.stages[stage].get_live_holders())
-        job = self._context.job
-        shard_count = count_step_shards(self._state, job, self._state.head + 1)
-        return QUORUM_SIZE <= holder_count < job.computations_per_shard * shard_count
+        return self._assignments.lacks_leading_holders(stage, self._state.head + 1)

@@ -103,6 +103,10 @@ class WorkerState:
         return 0.0 if self.report is None else self.report.step_busy_s
 
     @property
+    def is_starved(self) -> bool:
+        return self.heartbeat is not None and self.heartbeat.is_starved
+
+    @property
     def has_lost_state(self) -> bool:
         """Whether the worker has reported, since it got its role, that it has no version."""
         report = self.report
@@ -127,17 +131,14 @@ class StageWorkers:
     def get_live_holders(self) -> list[WorkerState]:
         return [worker for worker in self.holders if worker.is_live]
 
+    def get_unstarved_holders(self) -> list[WorkerState]:
+        return [worker for worker in self.holders if worker.is_live and not worker.is_starved]
+
     def get_hosts(self) -> Hosts:
         return {worker.member.name: worker.host for worker in self.holders}
 
     def is_short_of_holders(self) -> bool:
         return count_hosts(self.get_live_holders()) < QUORUM_SIZE
-
-    def are_all_computing(self) -> bool:
-        holders = self.get_live_holders()
-        return len(holders) >= QUORUM_SIZE and all(
-            w.report is not None and w.report.is_computing for w in holders
-        )
 
 
 class Fleet:

@@ -103,7 +103,7 @@ class Health:
         waiting_s = self._context.get_time() - self._waiting_time
         return waiting_s if waiting_s > self.get_stuck_timeout() else None
 
-    def handle_tick(self, has_next_batch: bool) -> Halt | None:
+    def handle_tick(self, has_next_batch: bool, has_starved_stage: bool) -> Halt | None:
         state, now = self._state, self._context.get_time()
         if has_next_batch or state.head == state.tail:
             self._batch_time = now
@@ -120,6 +120,7 @@ class Health:
             or self._clock.runnable_step == state.head
             or (halt is not None and halt.reason is not HaltReason.VOTES_DISAGREE)
             or is_copying
+            or has_starved_stage
             or state.get_pending_rollback()
         ):
             self._waiting_key, self._waiting_time = key, now

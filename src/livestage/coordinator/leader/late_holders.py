@@ -24,13 +24,12 @@ class LateHolders:
         self._blame_counts: Counter[int] = Counter()
 
     def expire_evidence(self, now: float) -> None:
-        """It does not expire while a demotion keeps the worker from voting."""
+        """It does not expire while a demotion or an outage keeps the worker from voting."""
         workers = self._fleet.workers
         self.evidence_times = {
-            name: now if workers[name].member.role is Role.LEARNER else time
+            name: time if workers[name].is_live and workers[name].member.role is Role.HOLDER else now
             for name, time in self.evidence_times.items()
-            if name in workers and workers[name].is_live and workers[name].is_member
-            if now - time < TIMEOUTS.restart_s
+            if name in workers and workers[name].is_member and now - time < TIMEOUTS.restart_s
         }
 
     def list_delays(self, step: int, waits_s: Mapping[int, float], step_time_s: float) -> dict[str, float]:
@@ -41,7 +40,7 @@ class LateHolders:
         delays_s = {}
         for stage, wait_s in waits_s.items():
             if wait_s > max(TIMEOUTS.tick_s, step_time_s / OVERDUE_STEP_FACTOR):
-                name = next(reversed(self._vote_times[step, stage]))
+                name = self._get_last_voter(step, stage)
                 if stage in self._wait_times or self._is_slow(name, stage):
                     delays_s[name] = wait_s
         return delays_s
@@ -57,9 +56,20 @@ class LateHolders:
         if times.setdefault(name, now) - min(times.values()) > self._limit_s and name in self.evidence_times:
             self.evidence_times[name] = now
 
-    def handle_commit(self, step: int, waits_s: Mapping[int, float], step_time_s: float, now: float) -> None:
-        """A slow holder also delays its replica in other stages, so only the likeliest stage is blamed."""
+    def handle_commit(
+        self, step: int, waits_s: Mapping[int, float], step_time_s: float, now: float, is_wait_expected: bool
+    ) -> None:
+        """A slow holder also delays its replica in other stages, so only the likeliest stage is blamed.
+
+        `is_wait_expected` says that some stage lacks working holders. A late vote then counts only if its
+        sender's own speed explains it.
+        """
         stages, share = self._fleet.stages, 1 / OVERDUE_STEP_FACTOR
+        waits_s = {
+            stage: wait_s
+            for stage, wait_s in waits_s.items()
+            if self._can_blame(self._get_last_voter(step, stage), stage, is_wait_expected)
+        }
         # Otherwise a healthy holder can be half as fast, because it serves a further member.
         is_steady = not any(s.learners or any(worker.member.drain for worker in s.holders) for s in stages)
         is_synchronous = is_steady and not self._fleet.is_compute_bound(step_time_s)
@@ -73,11 +83,22 @@ class LateHolders:
             for stage, wait_time in self._wait_times.items()
             if now - wait_time > compute_backoff(TIMEOUTS.trend_s, 2 * self._blame_counts[stage])
         ]
-        last_voters = {stage: next(reversed(self._vote_times[step, stage])) for stage in self._wait_times}
+        last_voters = {stage: self._get_last_voter(step, stage) for stage in self._wait_times}
         if due and self.evidence_times.keys().isdisjoint(last_voters.values()):
             stage = max(due, key=lambda index: waits_s[index] + self._get_busy_spread(index))
             self._wait_times[stage] = self.evidence_times[last_voters[stage]] = now
             self._blame_counts[stage] += 1
+
+    def _get_last_voter(self, step: int, stage: int) -> str:
+        return next(reversed(self._vote_times[step, stage]))
+
+    def _can_blame(self, name: str, stage: int, is_wait_expected: bool) -> bool:
+        worker = self._fleet.workers.get(name)
+        return (
+            worker is not None
+            and not worker.is_starved
+            and (not is_wait_expected or self._is_slow(name, stage))
+        )
 
     def _get_busy_spread(self, stage: int) -> float:
         times_s = [worker.step_busy_s for worker in self._fleet.stages[stage].holders]

@@ -8,6 +8,7 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.leader import observation
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.diagnosis import Diagnosis
 from livestage.coordinator.leader.drain_probes import DrainProbes
 from livestage.coordinator.leader.drains import (
     DrainForecast,
@@ -58,6 +59,7 @@ class Membership:
         clock: StepClock,
         committer: Committer,
         migrations: Migrations,
+        diagnosis: Diagnosis,
         effectiveness: Effectiveness,
         reachability: Reachability,
         assignments: Assignments,
@@ -70,6 +72,7 @@ class Membership:
         self._clock = clock
         self._committer = committer
         self._migrations = migrations
+        self._diagnosis = diagnosis
         self._effectiveness = effectiveness
         self._reachability = reachability
         self._assignments = assignments
@@ -154,6 +157,8 @@ class Membership:
         for name, server in roster.servers.items() if roster.is_sharded else ():
             server.lasting_slowdown = self._assignments.speeds.get_lasting_slowdown(name)
             server.has_changed_stage = self._assignments.speeds.has_changed_stage(name)
+        for server in roster.servers.values():
+            observation.observe_diagnosis(server, self._diagnosis, now)
         for name in self._effectiveness.problems.keys() & roster.servers.keys():
             server, report = roster.servers[name], self._fleet.workers[name].report
             server.is_effective = False

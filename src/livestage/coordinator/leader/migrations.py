@@ -5,6 +5,7 @@ converging <-> stalled (the stage gets another learner) -> failed (the server is
 
 import math
 from collections import deque
+from collections.abc import Set
 from dataclasses import dataclass
 
 from livestage.coordinator.context import Context
@@ -203,13 +204,14 @@ class Migrations:
         if progress.remaining_bytes < migration.lowest_remaining_bytes:
             migration.lowest_remaining_bytes, migration.converging_time = progress.remaining_bytes, now
 
-    def handle_tick(self) -> None:
+    def handle_tick(self, starved_names: Set[str]) -> None:
+        """The copies of `starved_names` wait, since they would take CPU time and serve no commit."""
         min_time = self._context.get_time() - TIMEOUTS.max_backoff_s
         self.failures = {name: item for name, item in self.failures.items() if item.retry_time > min_time}
         for name, migration in self.running.items():
             self._check_progress(migration, self._fleet.workers[name])
         for stage in {migration.stage for migration in self.running.values()}:
-            self._defer_copies(stage)
+            self._defer_copies(stage, starved_names)
 
     def check_invariants(self) -> None:
         learners = {worker.member.name for stage in self._fleet.stages for worker in stage.learners}
@@ -252,7 +254,7 @@ class Migrations:
         min_time = max(migration.start_time, self._context.get_time() - PROGRESS_TIMEOUT_S)
         return any(holder.live_time > min_time for holder in self._fleet.stages[migration.stage].holders)
 
-    def _defer_copies(self, index: int) -> None:
+    def _defer_copies(self, index: int, starved_names: Set[str]) -> None:
         stage = self._fleet.stages[index]
         now = self._context.get_time()
         # Copies can delay the heartbeats of their source, which must not reorder them.
@@ -261,9 +263,8 @@ class Migrations:
         ]
         if needs_relay := self._context.job.is_sharded and len(stage.get_live_holders()) == 1:
             holders = stage.get_live_holders()  # The second learner must not share its link with the first.
-        copies = [
-            self._describe_copy(worker, holders) for worker in stage.learners if self._can_progress(worker)
-        ]
+        learners = [worker for worker in stage.learners if worker.member.name not in starved_names]
+        copies = [self._describe_copy(worker, holders) for worker in learners if self._can_progress(worker)]
         source_count = 1 if self._are_all_copies_late(index, copies) else len(holders)
         deferred = find_deferred_copies(copies, source_count) if holders else []
         if len(holders) == 1 and copies:
@@ -275,9 +276,10 @@ class Migrations:
                 migration.exclusive_s = 0.0
             elif running == {name} and migration.progress.chunk_bytes and migration.progress.sources:
                 migration.exclusive_s += TIMEOUTS.tick_s
-            if name in deferred and not migration.is_deferred:
+            is_deferred = name in deferred or name in starved_names
+            if is_deferred and not migration.is_deferred:
                 self._context.environment.log_event("copy_deferred", worker=name)
-            migration.is_deferred = name in deferred
+            migration.is_deferred = is_deferred
             can_relay = needs_relay and running == {name} and self._has_time_to_relay(migration)
             migration.follower = next(iter(deferred), None) if can_relay else None
 

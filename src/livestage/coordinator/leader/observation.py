@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.committer import Committer
+from livestage.coordinator.leader.diagnosis import Diagnosis
 from livestage.coordinator.leader.fleet import WorkerState
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.members import DrainKind, Member
@@ -54,6 +55,15 @@ def observe_learner(server: Server, report: Heartbeat, stage: int, committer: Co
         server.is_verified = is_reachable and report.durable_digest == committer.get_state_digest(
             stage, server.version
         )
+
+
+def observe_diagnosis(server: Server, diagnosis: Diagnosis, now: float) -> None:
+    name = server.member.name
+    if name in diagnosis.excluded_names:
+        server.is_starved, server.starved_s = True, now - diagnosis.starved_times[name]
+    if diagnosis.is_unstable(name):
+        server.is_reliable = False
+        server.is_effective &= server.member.role is not Role.LEARNER
 
 
 def observe_dial_failure(roster: Roster, server: Server) -> None:

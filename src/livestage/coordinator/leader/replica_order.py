@@ -13,6 +13,7 @@ def find_late_holders(stage: StageWorkers, recent_head: int) -> list[WorkerState
         worker
         for worker in stage.holders
         if worker.was_vote_late
+        or worker.is_starved
         or NO_VERSION < worker.version < recent_head
         or worker.step_busy_s > max_busy_s
     ]
@@ -20,4 +21,5 @@ def find_late_holders(stage: StageWorkers, recent_head: int) -> list[WorkerState
 
 def order_replicas(stage: StageWorkers, recent_head: int) -> list[WorkerState]:
     """Late holders come last, which keeps them out of the replicas that commits wait for."""
-    return sorted(stage.holders, key=find_late_holders(stage, recent_head).__contains__)
+    late_holders = find_late_holders(stage, recent_head)
+    return sorted(stage.holders, key=lambda worker: (worker.is_starved, worker in late_holders))

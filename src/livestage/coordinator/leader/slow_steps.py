@@ -8,11 +8,11 @@ from livestage.protocol.shards import StageAssignment
 
 
 def is_step_slow(stage: StageWorkers, head: int, assignment: StageAssignment) -> bool:
-    """Return whether all live holders of a shard that have `head`, on two servers, are in a slow call.
+    """Return whether all unstarved holders of a shard with `head`, on two servers, are in a slow call.
 
     An overdue shard gets further holders, whose calls are not slow yet. They must compute, until one is slow.
     """
-    reports = {w.member.name: w.report for w in stage.get_live_holders() if w.version >= head}
+    reports = {w.member.name: w.report for w in stage.get_unstarved_holders() if w.version >= head}
     slow = {name for name, report in reports.items() if report and report.slow_step == head + 1}
     if len(get_servers(slow, hosts := stage.get_hosts())) < QUORUM_SIZE:
         return False

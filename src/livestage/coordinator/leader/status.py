@@ -147,6 +147,7 @@ def _create_stage_status(leader: Leader, index: int) -> StageStatus:
         learners=tuple(worker.member.name for worker in stage.learners if worker.is_live),
         offline=tuple(w.member.name for w in stage.holders + stage.learners if not w.is_live),
         shards=tuple(tuple(filter(holders.__contains__, names)) for names in assignment.list_shard_holders()),
+        is_starved=index in leader.diagnosis.starved_stages,
         needs_two_hosts=leader.fleet.has_hosts_for_quorums,
     )
 
@@ -222,6 +223,7 @@ def _create_worker_status(
         replacement_delay_s=None if worker.is_live else replacement_delay_s,
         is_revoked=member.name in leader.state.settings.revoked or is_removed,
         is_joined=is_joined,
+        is_starved=leader.diagnosis.is_starvation_lasting(member.name),
     )
 
 

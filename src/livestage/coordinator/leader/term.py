@@ -19,6 +19,7 @@ from livestage.coordinator.leader.committer import Committer, VoteCheck, VotePha
 from livestage.coordinator.leader.compute_upgrade import ComputeUpgrade
 from livestage.coordinator.leader.controls import Controls, get_last_runnable_step
 from livestage.coordinator.leader.coordinator_changes import CoordinatorChanges
+from livestage.coordinator.leader.diagnosis import Diagnosis
 from livestage.coordinator.leader.effectiveness import Effectiveness
 from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.health import Health
@@ -90,15 +91,26 @@ class Leader:
         self.compute_upgrade = ComputeUpgrade(context, state, self.fleet, self.revisions)
         self.rollbacks = Rollbacks(context, state, self.fleet, self._retrainer)
         self.coordinator_changes = CoordinatorChanges(context, state, peers)
+        self.diagnosis = Diagnosis(context, state, self.fleet)
         self.migrations = Migrations(context, state, self.fleet)
         self.health = Health(
             context, state, peers, self.fleet, self.clock, self.committer, self.compute_upgrade
         )
-        self.assignments = Assignments(context, state, self.fleet, self.clock, self.committer, self.health)
+        self.assignments = Assignments(
+            context, state, self.fleet, self.clock, self.committer, self.health, self.diagnosis
+        )
         self._reruns = Reruns(context, state, self.fleet)
         self.reachability = Reachability(context, self.fleet)
         self.effectiveness = Effectiveness(
-            context, state, self.fleet, self.clock, self.committer, self.migrations, self.health
+            context,
+            state,
+            self.fleet,
+            self.clock,
+            self.committer,
+            self.migrations,
+            self.health,
+            self.diagnosis,
+            self.assignments,
         )
         self.membership = Membership(
             context,
@@ -107,6 +119,7 @@ class Leader:
             self.clock,
             self.committer,
             self.migrations,
+            self.diagnosis,
             self.effectiveness,
             self.reachability,
             self.assignments,
@@ -122,6 +135,7 @@ class Leader:
             self.throttle,
             self.assignments,
             self._reruns,
+            self.diagnosis,
             self.effectiveness,
             self.reachability,
             self.revisions,
@@ -197,7 +211,7 @@ class Leader:
         if self.fleet.update_liveness(self.clock.was_recently_idle(self.context.get_time())):
             self.membership.request_pass()
         self.sequencer.handle_tick()
-        self.migrations.handle_tick()
+        self.migrations.handle_tick(self.diagnosis.excluded_names)
         self._unreviewed_tick_count += 1
         elapsed_s = self._unreviewed_tick_count * TIMEOUTS.tick_s
         has_changed = self.fleet.change_count != self._reviewed_change_count
@@ -212,11 +226,15 @@ class Leader:
 
     def _review_fleet(self, elapsed_s: float) -> None:
         """Do the periodic work that reads every worker."""
+        unusable_names = filter(self.migrations.is_cooling_down, self.migrations.failures)
+        if self.diagnosis.handle_tick({*unusable_names, *self.reachability.list_undialable_workers()}):
+            self.membership.request_pass()
         self._apply_vote_checks(
             self.committer.handle_tick(self.clock.step_latency_s or 0.0, self.effectiveness.is_copy_awaited())
         )
         self.throttle.handle_tick(self.state.head)
-        halt = self.health.handle_tick(self.get_batch(self.state.head + 1) is not None)
+        has_next_batch = self.get_batch(self.state.head + 1) is not None
+        halt = self.health.handle_tick(has_next_batch, bool(self.diagnosis.starved_stages))
         self.effectiveness.handle_tick(halt, elapsed_s)
         self._reruns.handle_tick()
         self.compute_upgrade.handle_tick()
@@ -331,7 +349,7 @@ class Leader:
         job_state = self.health.get_job_state(self.health.find_halt())
         is_progressing = job_state is JobState.RUNNING and self.health.get_stuck_time() is None
         is_step_running = self.state.head < self.clock.runnable_step and not self._was_commit_last
-        if is_step_running and is_progressing:
+        if is_step_running and is_progressing and not self.diagnosis.starved_stages:
             return False
         return self.revisions.add_revision(draft)
 

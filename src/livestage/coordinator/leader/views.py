@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from livestage.coordinator.context import Context
 from livestage.coordinator.leader.assignments import Assignments
 from livestage.coordinator.leader.controls import create_step_spec
+from livestage.coordinator.leader.diagnosis import Diagnosis
 from livestage.coordinator.leader.effectiveness import Effectiveness
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
 from livestage.coordinator.leader.migrations import Migrations
@@ -31,7 +32,7 @@ from livestage.protocol.shards import StepAssignment
 class _StageView(NamedTuple):
     peers: tuple[Peer, ...] = ()
     sources: tuple[Peer, ...] = ()
-    """`peers` for the adjacent stages, which avoid one holder of a tie, so that their own ties show."""
+    """`peers` for the adjacent stages, which take no tensors from `Views._list_avoided_sources`."""
     is_step_slow: bool = False
     restarting_holders: tuple[str, ...] = ()
     is_short_of_holders: bool = False
@@ -51,8 +52,7 @@ def _create_peer(worker: WorkerState, retention_floor: int) -> Peer:
     return Peer(member.name, member.address, is_holder, worker.is_responsive, has_outputs, is_draining)
 
 
-def _find_drain_deadline(stage: StageWorkers) -> float | None:
-    holders = stage.get_live_holders()
+def _find_drain_deadline(holders: list[WorkerState]) -> float | None:
     if count_hosts(worker for worker in holders if worker.member.drain is None) >= QUORUM_SIZE:
         return None
     return min(filter(None, (worker.member.drain_deadline for worker in holders)), default=None)
@@ -78,6 +78,7 @@ class Views:
         throttle: Throttle,
         assignments: Assignments,
         reruns: Reruns,
+        diagnosis: Diagnosis,
         effectiveness: Effectiveness,
         reachability: Reachability,
         revisions: Revisions,
@@ -90,6 +91,7 @@ class Views:
         self._throttle = throttle
         self._assignments = assignments
         self._reruns = reruns
+        self._diagnosis = diagnosis
         self._effectiveness = effectiveness
         self._reachability = reachability
         self._revisions = revisions
@@ -168,22 +170,38 @@ class Views:
             previous.restarting_holders,
         )
         peers = tuple(_create_peer(w, floor) for w in order_replicas(stage, recent_head) + stage.learners)
-        tied_name = self._effectiveness.tied_holders.get(index) if not self._context.job.is_sharded else None
+        avoided_names = self._list_avoided_sources(index, stage)
+        holders = [w for w in stage.get_live_holders() if w.member.name not in self._diagnosis.excluded_names]
         return _StageView(
             peers,
-            tuple(replace(p, is_responsive=False) if p.name == tied_name else p for p in peers)
-            if tied_name
+            tuple(replace(p, is_responsive=False) if p.name in avoided_names else p for p in peers)
+            if avoided_names
             else peers,
             is_slow,
             restarting_holders,
-            stage.is_short_of_holders(),
+            count_hosts(holders) < QUORUM_SIZE,
             self._migrations.is_step_deferred(index),
             tuple(filter(self._migrations.is_deferred, (worker.member.name for worker in stage.learners))),
             self._migrations.list_relays(index),
             max((w.member.migration_version for w in stage.learners + stage.former_members), default=0),
             self._context.readiness.get_stage_probe(index),
-            _find_drain_deadline(stage),
+            _find_drain_deadline(holders),
         )
+
+    def _list_avoided_sources(self, index: int, stage: StageWorkers) -> list[str]:
+        """Return the starved holders, and one of a tie, so that the adjacent stages' own ties show.
+
+        With shards, the assignments name the sources instead.
+        """
+        if self._context.job.is_sharded:
+            return []
+        names = [name] if (name := self._effectiveness.tied_holders.get(index)) else []
+        if self._diagnosis.starved_times and any(
+            worker.is_responsive and worker.member.name not in names
+            for worker in stage.get_unstarved_holders()
+        ):
+            names += (worker.member.name for worker in stage.holders if worker.is_starved)
+        return names
 
     def _create_own_fields(self, worker: WorkerState, stage: int | None) -> OwnFields:
         member, own = worker.member, None if stage is None else self._stages.get(stage)

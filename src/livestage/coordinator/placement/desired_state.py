@@ -27,7 +27,7 @@ class StagePlan:
         self.is_lost = roster.is_stage_lost(stage)
         self.awaited_count = len(find_replacement_delays(roster, stage))
         learners = (s for s in stage.learners if s.is_live and not (s.member.drain or s.has_disk_error))
-        self.lagging = [server for server in learners if not server.is_staying]
+        self.lagging = [server for server in learners if not (server.is_staying or server.is_starved)]
         """The learners that the stage does not count on."""
         self.free_copy_count = self._count_free_copies(roster)
         times_s = sorted(roster.get_time_left(s) for s in self.sources if s.is_effective)
@@ -128,14 +128,14 @@ def find_replacement_delays(roster: Roster, stage: StageServers) -> dict[str, fl
         server
         for server in stage.holders + stage.learners + stage.former_members
         if (server.member.drain is DrainKind.SIGNAL and not server.is_drain_lasting)
-        or (not server.is_live and server.has_state and server.member.drain is None)
+        or ((server.is_starved or not server.is_live) and server.has_state and server.member.drain is None)
     ]
     holders = [server for server in stage.get_staying_holders() if server.is_effective] if absent else []
     if count_hosts(holders) < QUORUM_SIZE or len(holders) < roster.leading_count:
         return {}
     restart_s = TIMEOUTS.demotion_s if len(holders) == QUORUM_SIZE and len(absent) > 1 else TIMEOUTS.restart_s
     absence_s = TIMEOUTS.absence_s if len(holders) > QUORUM_SIZE else restart_s
-    delays_s = {s.member.name: (restart_s if s.member.drain else absence_s) - s.silent_s for s in absent}
+    delays_s = {s.member.name: (restart_s if s.member.drain else absence_s) - s.absent_s for s in absent}
     return {name: delay_s for name, delay_s in delays_s.items() if delay_s > 0}
 
 

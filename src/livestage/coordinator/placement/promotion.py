@@ -38,7 +38,7 @@ def is_ready(learner: Server, stage: StageServers, roster: Roster, limits: Versi
     if learner.version < (limits.recent_version if stage.get_live_holders() else roster.head):
         return False
     is_replacement = learner.member.drain is None and learner.has_reached_neighbors
-    is_replacement &= not _should_copy_again(learner, roster, limits)
+    is_replacement &= not (learner.is_starved or _should_copy_again(learner, roster, limits))
     return learner.is_live and (is_replacement or stage.is_short_of_holders())
 
 

@@ -66,7 +66,7 @@ def list_surplus(roster: Roster) -> Iterator[Server]:
             kept_count = max(1, plan.fast_target - plan.fast_count)  # Or `lacks_speed` would add them again.
             kept = [server for server in useful if server.is_staying and server.is_reliable][:kept_count]
             yield from (server for server in learners if server not in kept)
-            yield from (s for s in plan.sources if s.has_disk_error and s.member.drain is None)
+            yield from (s for s in plan.sources if (s.has_disk_error or s.is_starved) and not s.member.drain)
         if len(plan.members) > plan.target:
             removable = (s for s in plan.members if not s.is_effective or plan.keeps_quorum_without(s))
             yield max(removable, key=lambda server: _rank_holder(roster, plan, server))

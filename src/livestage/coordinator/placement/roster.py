@@ -48,6 +48,9 @@ class Server:
     """See `Heartbeat.is_drain_lasting`."""
     is_effective: bool = True
     """False for a holder whose work does not reach commits, or that its peers cannot dial."""
+    is_starved: bool = False
+    """See `Diagnosis.excluded_names`. It counts as an absent server, except as a stored copy and a source."""
+    starved_s: float = 0.0
     is_dialable: bool = True
     dial_results: Mapping[str, bool] = field(default_factory=dict)
     """Whether this worker could dial each of those peers."""
@@ -95,8 +98,12 @@ class Server:
     @property
     def is_staying(self) -> bool:
         """Whether the stage can count on this member."""
-        has_problem = self.has_disk_error or self.is_stalled or self.is_slow
+        has_problem = self.has_disk_error or self.is_stalled or self.is_slow or self.is_starved
         return self.is_live and self.member.drain is None and not has_problem
+
+    @property
+    def absent_s(self) -> float:
+        return max(self.silent_s, self.starved_s)
 
     @property
     def is_fast(self) -> bool:

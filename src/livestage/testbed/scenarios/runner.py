@@ -17,6 +17,7 @@ import msgspec
 from livestage.forecasting.jobs import create_sized_job, iterate_batches
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobConfig
+from livestage.protocol.nodes import Priority
 from livestage.protocol.status import JobState
 from livestage.provisioning.fleet import WorkerSettings
 from livestage.storage.files import lock_directory
@@ -68,6 +69,8 @@ class RunOptions:
     Off because it allows no network faults. Turn it on where `unshare -Urn` fails.
     """
     core_count: int | None = None
+    priority: Priority | None = None
+    """By default "normal", since the nodes compete with each other. "idle" needs a core for each worker."""
     stopped_nodes: tuple[str, ...] = ()
 
 
@@ -183,7 +186,7 @@ class ScenarioRunner:
             store=options.store,
             link_mbps=self._link_rates,
             is_loopback=options.is_loopback,
-            worker_settings=WorkerSettings(core_count=options.core_count),
+            worker_settings=WorkerSettings(core_count=options.core_count, priority=options.priority),
             log_directory=self._output / "node-logs",
             stopped_nodes=options.stopped_nodes,
         )
