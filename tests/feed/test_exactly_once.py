@@ -12,7 +12,7 @@ import msgspec
 import pytest
 
 from livestage.feed import cursors, series_stream
-from livestage.feed.files import scan, scanner
+from livestage.feed.files import access, scanner
 from livestage.feed.schema import SampleTooSmallError
 from livestage.feed.source import SourceChangedError
 from livestage.protocol.batches import read_cursor
@@ -149,7 +149,7 @@ def seed(request, monkeypatch):
     monkeypatch.setattr(scanner, "MIN_PREFETCH_BYTES", 0)
     monkeypatch.setattr(series_stream, "MIN_CHUNK_BYTES", generator.choice([0, 30_000]))
     # The operations change the size or the inode of a file, so its signature is always reliable.
-    monkeypatch.setattr(scan, "TIMESTAMP_RESOLUTION_S", -1)
+    monkeypatch.setattr(access, "TIMESTAMP_RESOLUTION_S", -1)
     return request.param
 
 

@@ -25,6 +25,8 @@ from tests.feed.servers import (
     feed_url,
 )
 
+FIND_RANGES = kafka.KafkaReader._find_ranges
+
 
 @pytest.fixture
 def broker():
@@ -115,6 +117,90 @@ def test_records_that_retention_has_deleted_stop_the_feed(broker, tmp_path):
     assert cluster.list_values()[-4:] == list(range(1012, 1016)) and "deleted unread" in notices[0]
 
 
+def expire_offsets(monkeypatch, first_offsets):
+    """The mock has only retention by size, so the reader is told the first offset of these partitions."""
+
+    def find_ranges(*arguments):
+        firsts, ends = FIND_RANGES(*arguments)
+        return firsts | first_offsets, ends
+
+    monkeypatch.setattr(kafka.KafkaReader, "_find_ranges", find_ranges)
+
+
+def send_values(broker, start, stop, partition):
+    records = ({"time": 1_700_000_000 + 300 * i, "value": i % 7} for i in range(start, stop))
+    broker.send_records(records, partition)
+
+
+STATES = pytest.mark.parametrize(("job", "has_state_file"), [(None, True), (None, False), (JOB, True)])
+
+
+@STATES
+@pytest.mark.parametrize("expired_count", [0, 3])
+def test_partition_without_a_row_has_a_position(
+    broker, tmp_path, monkeypatch, job, has_state_file, expired_count
+):
+    def run_feed(**options):
+        feed_url(broker.url, cluster, tmp_path if has_state_file else None, job=job, **options)
+
+    cluster = FakeCluster()
+    send_values(broker, 0, expired_count, 1)
+    expire_offsets(monkeypatch, {"1": expired_count})
+    send_values(broker, 0, 40, 0)
+    run_feed()
+    run_feed()
+    batch_count = len(cluster.batches)
+    send_values(broker, 40, 50, 1)
+    expire_offsets(monkeypatch, {"1": expired_count + 2})
+    with pytest.raises(
+        SourceChangedError, match=f"1: the offsets {expired_count} to {expired_count + 1} were"
+    ):
+        run_feed()
+    run_feed(continued_files=["1"])
+    run_feed()
+    assert len(cluster.batches) == batch_count + 2
+
+
+@STATES
+@pytest.mark.parametrize("row_count", [40, 42])
+@pytest.mark.parametrize("is_later", [False, True])
+def test_expired_offsets_without_a_row_are_no_gap(
+    broker, tmp_path, monkeypatch, job, has_state_file, row_count, is_later
+):
+    """A tombstone and a skipped record stand for a transaction's marker, which the mock writes corrupt."""
+
+    def run_feed():
+        feed_url(broker.url, cluster, tmp_path if has_state_file else None, job=job, on_invalid="skip")
+
+    cluster, row_count = FakeCluster(), row_count if has_state_file else 40
+    send_values(broker, 0, row_count, 0)
+    if is_later:
+        run_feed()
+    broker.send_records([None, b"{"])
+    send_values(broker, 100, 104, 1)
+    run_feed()
+    batch_count = len(cluster.batches)
+    expire_offsets(monkeypatch, {"0": row_count + 2})
+    send_values(broker, row_count, 48, 0)
+    run_feed()
+    assert len(cluster.batches) == batch_count + 2
+    send_values(broker, 48, 52, 0)
+    expire_offsets(monkeypatch, {"0": 51})
+    with pytest.raises(SourceChangedError, match="the offsets 50 to 50 were deleted"):
+        run_feed()
+
+
+def test_restore_does_not_skip_the_rows_before_an_offset_without_one(broker, tmp_path, monkeypatch):
+    broker.send_rows(0, 8)
+    feed_url(broker.url, cluster := FakeCluster(), tmp_path)
+    broker.send_records([None])
+    feed_url(broker.url, cluster, tmp_path)
+    del cluster.batches[1:]
+    expire_offsets(monkeypatch, {"0": 9})
+    with pytest.raises(SourceChangedError, match="the offsets 4 to 8 were deleted"):
+        feed_url(broker.url, cluster, tmp_path)
+
+
 def test_lag_counts_the_unread_records(broker, monkeypatch):
     monkeypatch.setattr(kafka, "BLOCK_RECORD_COUNT", 10)
     broker.send_rows(0, 30)
@@ -170,7 +256,7 @@ def test_errors_show_no_password(broker, tmp_path, monkeypatch, capfd, text):
     assert "hunter2" not in str(caught.value) + capfd.readouterr().err
 
 
-@pytest.mark.parametrize("record", [{"other": 1}, {"": 1}, {"time": 1_700_000_001, "Load": 1}])
+@pytest.mark.parametrize("record", [{"other": 1}, {"": 1}, {"time": 1_700_000_001, "load": 1, "Load": 1}])
 def test_record_with_unusable_fields_is_named_and_can_be_skipped(broker, tmp_path, record):
     records = [{"time": 1_700_000_000 + 300 * index, "load": index % 7} for index in range(200)]
     broker.send_records(records[:100])
@@ -181,6 +267,18 @@ def test_record_with_unusable_fields_is_named_and_can_be_skipped(broker, tmp_pat
         feed_url(broker.url, cluster, tmp_path, job=JOB)
     feed_url(broker.url, cluster, tmp_path, job=JOB, on_invalid="skip")
     assert len(cluster.batches) == batch_count + 25
+
+
+@pytest.mark.parametrize("names", [("Time", "Load"), ("timestamp", "load"), ("time", "load_mbps")])
+def test_records_with_renamed_fields_are_not_skipped(broker, tmp_path, names):
+    records = [{"time": 1_700_000_000 + 300 * index, "load": index % 7} for index in range(200)]
+    broker.send_records(records[:100])
+    feed_url(broker.url, cluster := FakeCluster(), tmp_path, job=JOB, on_invalid="skip")
+    batch_count = len(cluster.batches)
+    broker.send_records([{"other": 1}, *(dict(zip(names, r.values(), strict=True)) for r in records[100:])])
+    feed_url(broker.url, cluster, tmp_path, job=JOB)
+    assert len(cluster.batches) == batch_count + 25
+    assert (tmp_path / "test.rejected.csv").read_text().endswith('"{""other"":1}"\n')
 
 
 def test_series_may_span_partitions(broker):

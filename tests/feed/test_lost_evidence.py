@@ -200,10 +200,7 @@ def test_feed_continues_without_its_state_file_after_a_batch_of_many_files(trial
     assert trial.list_indices() == list(range(102))
 
 
-@pytest.mark.parametrize(
-    "later_count",
-    [2, pytest.param(0, marks=pytest.mark.xfail(raises=SourceChangedError, strict=True, reason="no room"))],
-)
+@pytest.mark.parametrize("later_count", [2, 0])
 def test_positions_that_a_batch_has_no_room_for_follow_in_later_ones(trial, monkeypatch, later_count):
     monkeypatch.setattr(cursors, "MAX_CURSOR_BYTES", 500)
     monkeypatch.setattr(cursors, "MAX_ATTACHED_POSITIONS", 8)
@@ -216,6 +213,18 @@ def test_positions_that_a_batch_has_no_room_for_follow_in_later_ones(trial, monk
     trial.write_rows("last.csv", 16 + later_count, 20)
     trial.run_feed()
     assert trial.list_indices() == list(range(20))
+
+
+def test_positions_that_neither_a_batch_nor_the_files_have_are_not_guessed(trial, monkeypatch):
+    monkeypatch.setattr(cursors, "MAX_CURSOR_BYTES", 500)
+    monkeypatch.setattr(cursors, "MAX_ATTACHED_POSITIONS", 1)
+    paths = [trial.write_rows(f"{index:02}.csv", index, index + 1) for index in range(16)]
+    trial.run_feed(rows_per_batch=16)
+    for path in (trial.state_path, *paths[:2]):
+        path.unlink()
+    with pytest.raises(SourceChangedError, match="--forget-positions"):
+        trial.run_feed()
+    assert trial.list_indices() == list(range(16))
 
 
 def test_runs_of_one_batch_each_log_the_remaining_positions(trial, monkeypatch):

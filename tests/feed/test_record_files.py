@@ -5,8 +5,10 @@ import json
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 
+from livestage.feed.files import scan
 from livestage.feed.files.opening import open_source
 from livestage.feed.locations import parse_location
 from livestage.feed.notices import Notices
@@ -98,7 +100,6 @@ def test_follow_waits_for_the_rest_of_a_line_and_of_a_parquet_file(trial):
         (6, '{"time": 6, "value": ', "line 7: expected a JSON object"),
         (6, "[6, 1006]", "line 7: expected a JSON object"),
         (6, '{"time": 6, "value": "1x"}', "line 7, column 'value'"),
-        (6, '{"time": 6, "value": 1006, "load": 1}', "line 7: the field 'load'"),
     ],
 )
 def test_malformed_line_is_named_and_loses_no_row(trial, index, line, message, monkeypatch):
@@ -111,6 +112,40 @@ def test_malformed_line_is_named_and_loses_no_row(trial, index, line, message, m
     path.write_text(format_lines(0, 9))
     trial.run_feed()
     assert trial.list_indices() == list(range(9))
+
+
+def test_field_of_a_late_line_is_a_column(tmp_path, monkeypatch):
+    monkeypatch.setattr(encoding, "HEADER_BYTES", 10)
+    (path := tmp_path / "a.jsonl").write_text(
+        '{"value": 1}\n{"value": 2, "a": null}\n{"value": 3, "b": "x"}\n'
+    )
+    assert read_table(path) == {"value": [1, 2, 3], "b": ["", "", "x"]}
+
+
+@pytest.mark.parametrize(
+    "line", [b"[1]", b"\xff", b'{"a": "', b'{"a": "' + b"x" * (3 << 20) + b'"}', b'"",NaN'], ids=range(5)
+)
+def test_lines_around_a_malformed_one_are_rows(tmp_path, line):
+    lines = [b"\0" * (2 << 20) + b'{"a": "NaN, \\"x", "b": NaN}', line, b'{"a": "\\"\\"!y", "b": 2}']
+    (path := tmp_path / "a.jsonl").write_bytes(b"\n".join(lines))
+    parts = iterate_all_rows(open_source(path, Schema(on_invalid="skip"), Notices()))
+    table = pa.concat_tables(rows.table for rows in parts).to_pydict()
+    assert table["a"] == ['NaN, "x', '""!y'] and np.array_equal(table["b"], [np.nan, 2], equal_nan=True)
+
+
+def test_rows_that_follow_the_listing_wait_for_the_next_scan(trial, monkeypatch):
+    def read_and_append(file, size, read_start=scan.read_start):
+        data = read_start(file, size)
+        if file.name == "b.jsonl" and not data:
+            append_text(path, format_lines(4, 8))
+        return data
+
+    (trial.spool / "a.jsonl").write_text(format_lines(0, 4))
+    trial.run_feed()
+    (path := trial.spool / "b.jsonl").touch()
+    monkeypatch.setattr(scan, "read_start", read_and_append)
+    trial.follow_spool(lambda: None)
+    assert trial.list_indices() == list(range(8))
 
 
 def test_line_numbers_count_blank_lines_and_no_line_break_in_a_value(tmp_path):

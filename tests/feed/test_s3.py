@@ -6,7 +6,7 @@ import pandas as pd
 import pytest
 
 from livestage.feed.files import bucket_source
-from livestage.feed.files.access import FileChangedError, open_file
+from livestage.feed.files.access import FileChangedError, Signature, open_file
 from livestage.feed.files.opening import open_source
 from livestage.feed.locations import parse_location
 from livestage.feed.notices import Notices
@@ -69,6 +69,21 @@ def test_overwritten_object_is_refused(url, tmp_path):
     assert cluster.list_values() == list(range(1000, 1008))
 
 
+def test_change_with_equal_size_and_time_is_found(url, tmp_path, monkeypatch):
+    """The server's clock is behind, and both uploads are in one of its seconds."""
+    monkeypatch.setattr(bucket_source, "_get_signature", lambda info: Signature(0, info.size, 10**9))
+    monkeypatch.setattr(bucket_source, "TIME_RESOLUTION_NS", 10**12)
+    put_rows(url := f"{url}/a.csv", 0, 8)
+    feed_url(url, cluster := FakeCluster(), tmp_path)
+    put_rows(url, 1, 9)
+    with pytest.raises(SourceChangedError, match=r"a\.csv"):
+        feed_url(url, cluster, tmp_path)
+    files = open_source(parse_location(url), Schema(), Notices()).list_files()
+    with open_file(files["a.csv"]) as opened, pytest.raises(FileChangedError):
+        put_rows(url, 2, 10)
+        opened.read_bytes(0, 100)
+
+
 def test_object_that_is_replaced_during_a_read_gives_no_mixed_bytes(url):
     put_rows(f"{url}/a.csv", 0, 8)
     files = open_source(parse_location(url), Schema(), Notices()).list_files()
@@ -97,5 +112,5 @@ def test_follow_continues_after_a_crash_of_the_server(server, url, tmp_path):
     crash_after_batch(cluster, 3)
     notices = CallbackNotices("waiting for the source", server.start_process)
     with pytest.raises(CrashError):
-        feed_url(url, cluster, tmp_path, should_follow=True, notices=notices)
+        feed_url(url, cluster, tmp_path, should_follow=True, notices=notices, has_final_terminator=False)
     assert cluster.list_values() == list(range(1000, 1012))

@@ -12,6 +12,7 @@ from livestage.feed.batcher import Batcher, SeriesBatcher
 from livestage.feed.cursors import RowsCursor, decode_cursor
 from livestage.feed.files.access import escape_name
 from livestage.feed.files.csv_input import ReadOptions
+from livestage.feed.files.names import remove_rotation_suffix
 from livestage.feed.files.opening import create_source
 from livestage.feed.files.pipe_source import PipeSource
 from livestage.feed.locations import Location
@@ -55,6 +56,11 @@ def feed_stream(
     decoded = RowsCursor()
     if submitter.resumed_cursor is not None and not isinstance(batcher, SeriesBatcher):
         decoded = decode_cursor(submitter.resumed_cursor, RowsCursor, submitter.progress.producer)
+    if submitter.resumed_cursor is not None and state.path and state.properties.schema is None:
+        batcher.notices.report_once(
+            f"{state.path} is new, so the feed continues from the job's cursor. Rows that an earlier run had "
+            "read and not submitted are lost if the source no longer has them"
+        )
     restore_last_schema(decoded.schemas, state.properties)
     stored, records = state.properties.schema, state.index.records
     stated, earlier_columns = _restore_keys(decoded, state, options)
@@ -125,13 +131,17 @@ def create_rejection_writer(path: Path) -> Callable[[list[RejectedRow]], None]:
     """A file that is read again rejects its rows again. Each is written once."""
     written: set[int] = set()
     with contextlib.suppress(FileNotFoundError, csv.Error), path.open(encoding="utf-8", newline="") as file:
-        written.update(hash((row[1], row[-1])) for row in csv.reader(file) if len(row) > 1)
+        written.update(_hash_row(row[0], row[1], row[-1]) for row in csv.reader(file) if len(row) > 1)
 
     def write_rows(rows: list[RejectedRow]) -> None:
-        keyed = {hash((str(row.line_number), row.text)): row for row in rows}
+        keyed = {_hash_row(row.source_name, str(row.line_number), row.text): row for row in rows}
         rows = [row for key, row in keyed.items() if key not in written]
         with path.open("a", encoding="utf-8", newline="") as file:
             csv.writer(file).writerows(rows if file.tell() else [RejectedRow._fields, *rows])
         written.update(keyed)
 
     return write_rows
+
+
+def _hash_row(source_name: str, line_number: str, text: str) -> int:
+    return hash((remove_rotation_suffix(source_name), line_number, text))

@@ -1,5 +1,6 @@
 """The stream of a model that takes rows. Each row is in exactly one batch, which the cursor proves."""
 
+import contextlib
 import itertools
 from collections import deque
 
@@ -25,6 +26,8 @@ class RowStream(Stream):
         self._queued_count = 0
         self._obsolete_ids: list[int] = []
         """Of stored chunks that the source replaces. They stay until it has accepted its input."""
+        self._summary_ids: dict[tuple[str, bool], int] = {}
+        """By partition and whether it is after a row, the stored chunk that only has the latest summary."""
         self._order_digests: tuple[int, int] | None = None
         """Those of the cursor, if neither it nor the state file has the order of the columns."""
 
@@ -46,7 +49,7 @@ class RowStream(Stream):
         for chunk_id, chunk in self._state.read_chunks():
             count = chunk.count_rows_before(read.get(chunk.partition, Position()))
             if not len(chunk):
-                self._declare_partition(chunk)
+                self._add_empty_chunk(chunk_id, chunk)
             elif count is None or count == len(chunk):
                 self._state.delete_chunks([chunk_id])
             else:
@@ -87,6 +90,8 @@ class RowStream(Stream):
                 known |= decode_cursor(earlier, RowsCursor, progress.producer).recent
             table = PositionTable([*known.items(), *recent], cursor.recent)
         if table.digest != cursor.digest and not self._options.should_forget_positions:
+            table = self._recover_positions(table, cursor)
+        if table.digest != cursor.digest and not self._options.should_forget_positions:
             names = [position.name for _, position in recent if position.name]
             raise SourceChangedError(
                 f"{state.path} and the readable cursors lack the positions in some files that were fed",
@@ -97,6 +102,23 @@ class RowStream(Stream):
         state.write_positions(progress.last_sequence, table.positions, is_all=True)
         return table
 
+    def _recover_positions(self, table: PositionTable, cursor: RowsCursor) -> PositionTable:
+        """Read the source after `table` again, until the ends of its chunks give the cursor's digest."""
+        read, heads = dict(table.positions), self._state.index.heads
+        seen_partitions = set(heads)
+        with contextlib.suppress(InvalidInputError):  # The missing positions can be its cause.
+            for chunk in self._source.read_chunks(read) if cursor.unlogged_count else ():
+                if chunk is None:
+                    break
+                read[chunk.partition] = chunk.get_position()
+                if chunk.partition not in cursor.recent:
+                    table.set_position(chunk.partition, chunk.get_position())
+                if table.digest == cursor.digest:
+                    break
+        for partition in heads.keys() - seen_partitions:  # The interrupted scan has not recorded every file.
+            del heads[partition]
+        return PositionTable([*table.positions.items(), *cursor.recent.items()], cursor.recent)
+
     def _rewind_partitions(self, partitions: set[str]) -> int:
         """Make the queued rows of `partitions` unread, and return their number."""
         rewound = [item for item in self._queue if item[1].partition in partitions]
@@ -106,11 +128,21 @@ class RowStream(Stream):
         self._obsolete_ids += [chunk_id for chunk_id, _ in rewound]
         return sum(len(chunk) for _, chunk in rewound)
 
-    def _declare_partition(self, chunk: Chunk) -> None:
-        """Its chunk stays stored, since a restore of the job can undo the cursor that has it."""
-        if chunk.partition not in self._table.positions:
-            self._table.set_position(chunk.partition, chunk.start)
+    def _add_empty_chunk(self, chunk_id: int, chunk: Chunk) -> None:
+        """A partition's start stays stored, since a restore of the job can undo the cursor that has it."""
+        partition, start = chunk.partition, chunk.start
+        if not start.summary:
+            if partition not in self._table.positions:
+                self._table.set_position(partition, start)
+                self._advance_position(chunk)
+            return
+        if self._table.positions.get(partition, Position())[:2] == start[:2]:
+            self._table.set_position(partition, start)
+        if self._read_positions.get(partition, Position())[:2] == start[:2]:
             self._advance_position(chunk)
+        key = partition, bool(start.offset)
+        self._state.delete_chunks(filter(None, [self._summary_ids.get(key)]))
+        self._summary_ids[key] = chunk_id
 
     def _add_chunk(self, chunk: Chunk) -> None:
         if len(chunk):
@@ -118,7 +150,7 @@ class RowStream(Stream):
         chunk_id, _ = self._state.append_chunk(chunk)
         self._finish_pass()
         if not len(chunk):
-            self._declare_partition(chunk)
+            self._add_empty_chunk(chunk_id, chunk)
             return
         self._advance_position(chunk)
         self._queue.append((chunk_id, chunk))
@@ -157,7 +189,8 @@ class RowStream(Stream):
     def _submit_batch(self, items: list[tuple[int, Chunk]]) -> None:
         chunks = [chunk for _, chunk in items]
         for chunk in chunks:
-            self._table.set_position(chunk.partition, chunk.get_position())
+            end, read = chunk.get_position(), self._read_positions[chunk.partition]
+            self._table.set_position(chunk.partition, read if read[:2] == end[:2] else end)
         schemas = self._schemas.pack_schemas()
         cursor, evicted = self._table.create_cursor(self._state.properties.stated_keys, schemas)
         if evicted:

@@ -140,6 +140,8 @@ class Schema(Notation, frozen=True, kw_only=True, omit_defaults=True):
     """Whether a valid row that starts with `# ` is a comment."""
     has_multiline_cells: bool = False
     """Accepts a quoted cell whose lines have the form of rows."""
+    has_final_terminator: bool | None = None
+    """Whether the writer terminates a file's last line, so that an unterminated one is incomplete."""
     on_invalid: Literal["stop", "skip"] = "stop"
     large_integers: Literal["refuse", "round"] = "refuse"
     """For an integer in a column of the role `number` that float64 cannot hold."""

@@ -72,9 +72,14 @@ def merge_schemas(stored: Schema, stated: Schema) -> Schema:
     if "counter_columns" in changed:
         columns, metrics = {name: role for name, role in columns.items() if role not in VALUE_ROLES}, {}
     layouts = stored.layouts
-    if not changed.isdisjoint(_TIME_KEYS):
+    if time_keys := changed.intersection(_TIME_KEYS):
         unset = dict.fromkeys(key for key in _TIME_KEYS if key != "date_order")
-        layouts = tuple(structs.replace(layout, **unset) for layout in layouts)
+        layouts = tuple(
+            item
+            if all(getattr(item, key, None) == getattr(stated, key) for key in time_keys)
+            else structs.replace(item, **unset)
+            for item in layouts
+        )
     skip_lines = stored.skip_lines if stated.skip_lines is None else stated.skip_lines
     skip_lines = skip_lines and tuple(dict.fromkeys((stored.skip_lines or ()) + skip_lines))
     stored = structs.replace(stored, columns=columns, metrics=metrics, layouts=layouts)

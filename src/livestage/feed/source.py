@@ -44,7 +44,11 @@ class Position(NamedTuple):
 
 @dataclass(frozen=True)
 class Chunk:
-    """Consecutive rows of one partition. Without rows, it declares that a new partition begins at `start`."""
+    """Consecutive rows of one partition.
+
+    Without rows, it declares that a new partition begins at `start`. If `start` has a summary, it instead
+    gives that summary to the partition's present position.
+    """
 
     partition: str
     """Short, since it is part of the cursor."""
@@ -127,4 +131,4 @@ def iterate_all_rows(source: Source) -> Iterator[Rows]:
     for chunk in source.read_chunks(positions):
         if chunk is not None:
             positions[chunk.partition] = chunk.get_position()
-            yield chunk.rows
+            yield from [chunk.rows] if len(chunk) else ()

@@ -9,7 +9,7 @@ import itertools
 import os
 import sqlite3
 from collections import UserDict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import ItemsView, Iterable, Iterator, Mapping
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, TypeVar
@@ -41,6 +41,8 @@ CREATE TABLE positions (partition TEXT, sequence INTEGER, value BLOB, PRIMARY KE
 CREATE TABLE chunks (id INTEGER PRIMARY KEY AUTOINCREMENT, value BLOB);
 CREATE TABLE series (id INTEGER PRIMARY KEY, value BLOB)
 """
+_ADDED_TABLE = "CREATE TABLE IF NOT EXISTS row_digests (name TEXT PRIMARY KEY, value BLOB)"
+"""A file of release 0.5.0 lacks it."""
 _CHECKSUM_BYTES = 8
 
 Value = TypeVar("Value")
@@ -59,6 +61,7 @@ class Properties(Struct):
     """Those in the cursors whose schemas this file has."""
     stated_keys: KeyHistory = ()
     headers: set[tuple[str, ...]] = set()
+    formats: set[str] = set()
 
 
 class _StoredChunk(Struct, frozen=True):
@@ -84,6 +87,9 @@ class _StoredMapping(UserDict[str, Any]):
             self.data[key] = value
             self.changed_keys.add(key)
 
+    def items(self) -> ItemsView[str, Any]:
+        return self.data.items()
+
     def __delitem__(self, key: str) -> None:
         del self.data[key]
         self.changed_keys.add(key)
@@ -108,16 +114,24 @@ class FeedState(contextlib.AbstractContextManager["FeedState"]):
             properties = msgspec.msgpack.decode(encoded, type=Properties) if encoded else Properties()
             self._records = self._read_table("files", FileRecord)
             self._heads = self._read_table("heads", int | None)
+            self._row_digests = self._read_table("row_digests", bytes)
             resources.pop_all()
         self.properties = properties
-        self.index = FileIndex(self._records, self._heads, properties.headers, properties.earlier_schemas)
+        self.index = FileIndex(
+            self._records,
+            self._heads,
+            properties.headers,
+            properties.earlier_schemas,
+            properties.formats,
+            self._row_digests,
+        )
 
     def __exit__(self, *_: object) -> None:
         self._database.close()
 
     def commit(self) -> None:
         self._encoded["properties"] = msgspec.msgpack.encode(self.properties)
-        for mapping in (self._encoded, self._records, self._heads):
+        for mapping in (self._encoded, self._records, self._heads, self._row_digests):
             for key in mapping.changed_keys:
                 self._execute(f"DELETE FROM {mapping.table} WHERE name = ?", key)
                 if key in mapping:
@@ -203,6 +217,7 @@ class FeedState(contextlib.AbstractContextManager["FeedState"]):
                     database.execute(statement)
             elif version != STATE_FORMAT_VERSION:
                 raise InvalidInputError(f"{path} has version {version}, expected {STATE_FORMAT_VERSION}")
+            database.execute(_ADDED_TABLE)
             database.commit()
             resources.pop_all()
         return database

@@ -4,6 +4,7 @@ A file's header is its first record with the names of a layout. The records abov
 is a valid row. A file that starts with a valid row has no header. A later header starts another table.
 """
 
+import urllib.parse
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from typing import NamedTuple
@@ -14,8 +15,15 @@ from numpy.typing import NDArray
 
 from livestage.feed.column_names import is_influx_header, normalize_titles
 from livestage.feed.csv_reader import headers
-from livestage.feed.csv_reader.conversion import TableConverter
-from livestage.feed.csv_reader.records import Records, TextDecoder, match_cells, split_records, to_numpy
+from livestage.feed.csv_reader.conversion import SKIP_INVALID, TableConverter
+from livestage.feed.csv_reader.records import (
+    MALFORMED_PREFIX,
+    Records,
+    TextDecoder,
+    match_cells,
+    split_records,
+    to_numpy,
+)
 from livestage.feed.notices import Notices
 from livestage.feed.rows import RejectedRow, Rows
 from livestage.feed.schema import Layout, Schema, SchemaError, UnknownHeaderError
@@ -68,22 +76,33 @@ class CsvReader:
         self._text, self.line_count = "", 0
         """What is decoded and not yet converted, and the number of lines before it."""
         self._layouts = list(map(schema.resolve_layout, schema.layouts))
+        if should_check_titles:  # A changed key has unset the formats, which the next sample must propose.
+            self._layouts = [item for item in self._layouts if item.time_formats or not item.time_column]
         self._max_header_line = max((layout.header_line or 0 for layout in self._layouts), default=0)
         self._decoder = TextDecoder(source_name, schema.encoding)
         self._has_records = has_records
         self._record_numbers, self._record_count = record_numbers, 0
+        self._malformed_rows: list[RejectedRow] = []
+        """Of the last `split_tables`."""
         if self._has_records:
             check_record_schema(source_name, schema)
 
     def read_rows(self, data: bytes, is_end: bool = False) -> list[Rows]:
         """Return the rows that `data` completes. With `is_end`, an unterminated last line is complete."""
-        return list(filter(len, map(self._convert_table, self.split_tables(data, is_end))))
+        parts = list(filter(len, map(self._convert_table, self.split_tables(data, is_end))))
+        if self._malformed_rows and self._schema.on_invalid == "stop":
+            name, line_number, cause, _ = self._malformed_rows[0]
+            raise SchemaError(f"{name}, line {line_number}: {cause}", SKIP_INVALID)
+        self._report_rejected(self._malformed_rows)
+        return parts
 
     def split_tables(self, data: bytes, is_end: bool) -> Iterator[Table]:
         text = self._text + self._decoder.decode_bytes(data, is_end)
         text = text if self.line_count else text.lstrip("\0")
         self._text = text + "\n" if is_end and text and not text.endswith("\n") else text
-        if self.header is None:
+        if self._has_records and self._text.lstrip("\n").startswith(MALFORMED_PREFIX):
+            self._delimiter = ","  # A file without a valid record has no header.
+        if not self._delimiter:
             self._find_header(is_end)
         if not (delimiter := self._delimiter):
             return
@@ -97,10 +116,12 @@ class CsvReader:
                 replace(records, line_numbers=numbers),
                 self._record_count + len(records),
             )
+            records = self._remove_malformed(records)
         records = records[
             ~headers.mark_fillers(records, delimiter, self._schema.skip_lines, self._has_records)
         ]
-        yield from (table for table in self._split_at_headers(records) if len(table.records))
+        if self.header is not None:
+            yield from (table for table in self._split_at_headers(records) if len(table.records))
         if is_end and rest:
             location = f"{self._source_name}, line {self.line_count + 1}"
             raise SchemaError(f"{location}: a quoted cell has no closing quote")
@@ -108,6 +129,15 @@ class CsvReader:
     def has_partial_line(self) -> bool:
         """Whether an unterminated line or an open quote waits for more bytes."""
         return bool(self._text if self.header else self._text.rpartition("\n")[2])
+
+    def _remove_malformed(self, records: Records) -> Records:
+        is_malformed = to_numpy(pc.starts_with(records.texts, MALFORMED_PREFIX))
+        self._malformed_rows = []
+        for index in np.flatnonzero(is_malformed).tolist():
+            cause, _, text = records.get_text(index).removeprefix(MALFORMED_PREFIX).partition(" ")
+            cause, text, number = *map(urllib.parse.unquote, (cause, text)), int(records.line_numbers[index])
+            self._malformed_rows.append(RejectedRow(self._source_name, number, cause, text))
+        return records[~is_malformed] if self._malformed_rows else records
 
     def _find_layout(self, titles: Sequence[str]) -> Layout | None:
         key = self._delimiter, normalize_titles(tuple(titles))
@@ -199,15 +229,20 @@ class CsvReader:
         converter = TableConverter(self._source_name, self._schema, *table)
         if self._schema.on_invalid == "stop":
             converter.check_rows()
-        elif rejected := converter.list_rejected_rows():
-            if self._on_rejected is not None:
-                self._on_rejected(rejected)
-            self._notices.report_once(
-                f"{self._source_name}: {len(rejected)} invalid rows are skipped, the first in line "
-                f"{rejected[0].line_number}: {rejected[0].cause}"
-            )
+        else:
+            self._report_rejected(converter.list_rejected_rows())
         for message, subject in converter.notices:
             self._notices.report_once(f"{self._source_name}: {message}", subject)
         rows = converter.create_rows()
         converter.close()
         return rows
+
+    def _report_rejected(self, rejected: list[RejectedRow]) -> None:
+        if not rejected:
+            return
+        if self._on_rejected is not None:
+            self._on_rejected(rejected)
+        self._notices.report_once(
+            f"{self._source_name}: {len(rejected)} invalid rows are skipped, the first in line "
+            f"{rejected[0].line_number}: {rejected[0].cause}"
+        )

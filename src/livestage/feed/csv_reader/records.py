@@ -15,6 +15,11 @@ from numpy.typing import NDArray
 from livestage.feed.schema import SchemaError, format_setting
 
 MAX_RECORD_CHARACTERS = 1 << 20
+MALFORMED_PREFIX = '""!'
+"""In text from `records.encoding`, it starts the line that stands for a malformed record.
+
+No CSV writer starts a record so. The cause, a space and the record follow, both percent-encoded.
+"""
 
 Mask = NDArray[np.bool_]
 

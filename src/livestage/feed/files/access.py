@@ -1,45 +1,47 @@
 """Lists, opens and decodes the files of a source."""
 
-import bz2
 import contextlib
 import ctypes
 import errno
 import glob
-import gzip
 import io
-import lzma
 import os
 import stat
 import struct
 import time
-import zipfile
-import zlib
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
-from typing import IO, Any, NamedTuple
+from typing import IO, Any, NamedTuple, TypeVar
 
+from livestage.feed.files.compression import DECOMPRESSION_ERRORS, open_compressed, verify_members
 from livestage.feed.files.names import (
     COMPRESSION_SUFFIX,
+    check_table_logs,
     get_record_format,
     is_data_name,
+    is_encoded,
 )
 from livestage.feed.notices import Notices
 from livestage.feed.records.encoding import (
-    Record,
     RecordError,
     iterate_json_blocks,
     iterate_parquet_blocks,
     parse_partition_keys,
+    read_json_header,
 )
 from livestage.protocol.errors import InvalidInputError
 
 SETTLE_TIME_S = 1.0
 """A file without a visible writer counts as complete once it has been unmodified for this long."""
+TIMESTAMP_RESOLUTION_S = 0.05
+"""A file that has changed this recently may change again without a new signature."""
 _BLOCK_BYTES = 1 << 20
 _statx = getattr(ctypes.CDLL(None), "statx", lambda *_: -1)
 _AT_FDCWD, _STATX_BTIME = -100, 0x800
 Birth = tuple[int, int] | None
 """A file's inode and creation time in ns, if the file system stores it. A reused inode has another time."""
+Result = TypeVar("Result")
 
 
 class ReadError(InvalidInputError):
@@ -65,6 +67,10 @@ class ListedFile(NamedTuple):
     signature: Signature
     modification_time_ns: int
     is_link: bool
+    is_stable: bool
+    """Whether any change after the listing gives another signature."""
+    pass_results: dict[str, Any]
+    """Of the passes over the whole file, by their name. A scan opens a file several times."""
     open_object: Callable[[], io.BufferedIOBase] | None = None
     """`None` for a local file."""
 
@@ -79,7 +85,7 @@ def list_files(path: Path, notices: Notices) -> dict[str, ListedFile]:
     linked_names: list[str] = []
     files: dict[str, ListedFile] = {}
     inodes: set[tuple[int, int]] = set()
-    is_directory = path.is_dir()
+    is_directory, stable_time_ns = path.is_dir(), time.time_ns() - TIMESTAMP_RESOLUTION_S * 1e9
     entries = _iterate_entries(path, "", skipped_names) if is_directory else [(path.is_symlink(), path.name)]
     for is_link, raw_name in sorted(entries):
         name = escape_name(raw_name)
@@ -92,19 +98,46 @@ def list_files(path: Path, notices: Notices) -> dict[str, ListedFile]:
                 linked_names.append(name)
             else:
                 inodes.add((status.st_dev, status.st_ino))
-                files[name] = ListedFile(name, file_path, _get_signature(status), status.st_mtime_ns, is_link)
+                signature, is_stable = _get_signature(status), status.st_ctime_ns < stable_time_ns
+                files[name] = ListedFile(
+                    name, file_path, signature, status.st_mtime_ns, is_link, is_stable, {}
+                )
+    check_table_logs(str(path), files, skipped_names)
     notices.report_names(f"{path}: skipped as hidden or not CSV", sorted(skipped_names))
     notices.report_names(f"{path}: skipped as another name of a listed file", linked_names)
     return files
 
 
+class _FilePrefix(io.RawIOBase):
+    """The first `size` bytes of `file`, so that all passes over a growing file have the same input."""
+
+    def __init__(self, file: Any, size: int) -> None:
+        self._file, self._size, self._offset = file, size, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        if (offset := offset + (0, self._offset, self._size)[whence]) < 0:
+            raise OSError("the file is too short for its format")
+        self._offset = offset
+        return offset
+
+    def readinto(self, buffer: Any) -> int:
+        self._file.seek(self._offset)
+        size: int = self._file.readinto(memoryview(buffer)[: max(0, self._size - self._offset)])
+        self._offset += size
+        return size
+
+
 class _RecordText:
     """The CSV text of a file of records, with the methods of a decompressor."""
 
-    def __init__(self, file: IO[bytes], record_format: str, keys: Record) -> None:
-        self._file, self._keys = file, keys
-        self._iterate_blocks: Callable[[IO[bytes], Record], Iterator[bytes]]
-        self._iterate_blocks = iterate_json_blocks if record_format == "json" else iterate_parquet_blocks
+    def __init__(self, file: IO[bytes], iterate_blocks: Callable[[IO[bytes]], Iterator[bytes]]) -> None:
+        self._file, self._iterate_blocks = file, iterate_blocks
         self._block = io.BytesIO()
         self._rewind_file()
 
@@ -123,18 +156,19 @@ class _RecordText:
 
     def _rewind_file(self) -> None:
         self._file.seek(0)
-        self._blocks: Iterator[bytes] = filter(None, self._iterate_blocks(self._file, self._keys))
+        self._blocks: Iterator[bytes] = filter(None, self._iterate_blocks(self._file))
         self._block = io.BytesIO()
         self._offset: int = 0
 
 
 class OpenFile:
-    """The CSV text of a listed file. Each failure is a `ReadError`."""
+    """The CSV text of a listed file, as far as its checksums are verified. Each failure is a `ReadError`."""
 
     def __init__(self, file: ListedFile, resources: contextlib.ExitStack) -> None:
-        self._path, self._is_object = file.path, file.open_object is not None
+        self._file, self._path, self._is_object = file, file.path, file.open_object is not None
         self._stream: Any = None
-        self._error: ReadError | None = None
+        self._end_error = ""
+        """Why the text ends before the file does."""
         with self._convert_errors():
             self._raw: Any
             if file.open_object is not None:
@@ -143,28 +177,43 @@ class OpenFile:
                 self._raw = resources.enter_context(open(file.path, "rb"))  # noqa: SIM115
                 if os.fstat(self._raw.fileno()).st_ino != file.signature.inode:
                     raise FileChangedError(f"{file.path} was replaced while it was read")
-            if suffix := COMPRESSION_SUFFIX.search(file.name):
-                self._stream = _DECOMPRESSORS[suffix[1].lower()](self._raw)
-            if record_format := get_record_format(file.name):
-                keys = parse_partition_keys(file.name)
-                self._stream = _RecordText(self._stream or self._raw, record_format, keys)
+            if is_encoded(file.name):
+                self._stream = self._open_decoders()
+
+    def _open_decoders(self) -> Any:
+        name, size = self._file.name, self._file.signature.size
+        stream: IO[bytes] = io.BufferedReader(_FilePrefix(self._raw, size))
+        if match := COMPRESSION_SUFFIX.search(name):
+            suffix = match[1].lower()
+            size, self._end_error = self._run_pass("verify", partial(verify_members, stream, size, suffix))
+            if not size:
+                return io.BytesIO()
+            stream = open_compressed(io.BufferedReader(_FilePrefix(self._raw, size)), suffix)
+        if (record_format := get_record_format(name)) is None:
+            return stream
+        keys = parse_partition_keys(name)
+        if record_format == "parquet":
+            return _RecordText(stream, partial(iterate_parquet_blocks, keys=keys))
+        header = self._run_pass("header", partial(read_json_header, stream))
+        return _RecordText(stream, partial(iterate_json_blocks, header=header, keys=keys))
+
+    def _run_pass(self, name: str, read_file: Callable[[], Result]) -> Result:
+        if name not in (results := self._file.pass_results):
+            results[name] = read_file()
+        result: Result = results[name]
+        return result
 
     def read_bytes(self, offset: int, size: int) -> bytes:
-        """Return fewer bytes only at the end, or before an error, which the next call raises."""
-        if self._error is not None:  # A decompressor's state is undefined after it.
-            raise self._error
+        """Return fewer bytes only at the end. A read from there raises if an unverified member follows."""
         data = bytearray()
-        try:
-            with self._convert_errors():
-                if self._stream is None:
-                    return os.pread(self._raw.fileno(), size, offset)
-                self._stream.seek(offset)
-                while len(data) < size and (part := self._stream.read1(size - len(data))):
-                    data += part
-        except ReadError as error:
-            if not data:
-                raise
-            self._error = error
+        with self._convert_errors():
+            if self._stream is None:
+                return os.pread(self._raw.fileno(), size, offset)
+            self._stream.seek(offset)
+            while len(data) < size and (part := self._stream.read1(size - len(data))):
+                data += part
+        if size and not data and self._end_error:
+            raise ReadError(f"{self._path} cannot be decompressed: {self._end_error}")
         return bytes(data)
 
     def iterate_blocks(self, size: int) -> Iterator[bytes]:
@@ -178,7 +227,7 @@ class OpenFile:
                 os.fdatasync(self._raw.fileno())
         except OSError as error:
             if error.errno not in (errno.EINVAL, errno.EROFS):  # The file system is read-only.
-                raise
+                raise ReadError(f"{self._path} cannot be synced: {error}") from error
 
     @contextlib.contextmanager
     def _convert_errors(self) -> Iterator[None]:
@@ -188,7 +237,7 @@ class OpenFile:
             raise FileChangedError(f"{self._path} was removed while it was read") from error
         except RecordError as error:
             raise ReadError(f"{self._path}, {error}") from error
-        except (EOFError, OSError, RuntimeError, lzma.LZMAError, zlib.error, zipfile.BadZipFile) as error:
+        except DECOMPRESSION_ERRORS as error:
             action = "read" if isinstance(error, OSError) and error.errno else "decompressed"
             raise ReadError(f"{self._path} cannot be {action}: {error}") from error
 
@@ -200,10 +249,9 @@ def open_file(file: ListedFile) -> Iterator[OpenFile]:
 
 
 def read_start(file: ListedFile, size: int) -> bytes:
-    """Return as many of the first `size` decompressed bytes as can be read now."""
-    with contextlib.suppress(ReadError), open_file(file) as opened:
+    """Return the first `size` decompressed bytes, or all if there are fewer. Raises `ReadError`."""
+    with open_file(file) as opened:
         return opened.read_bytes(0, size)
-    return b""
 
 
 def read_birth(file: ListedFile) -> Birth:
@@ -236,6 +284,8 @@ def _iterate_entries(root: Path, prefix: str, skipped_names: list[str]) -> Itera
     try:
         entries = list(os.scandir(root / prefix))
     except (FileNotFoundError, PermissionError) as error:
+        if not prefix:
+            raise
         skipped_names.append(f"{prefix or '.'} ({error.strerror})")
         return
     for entry in entries:
@@ -250,14 +300,3 @@ def _iterate_entries(root: Path, prefix: str, skipped_names: list[str]) -> Itera
 
 def _get_signature(status: os.stat_result) -> Signature:
     return Signature(status.st_ino, status.st_size, status.st_ctime_ns)
-
-
-def _open_zip(file: io.FileIO) -> Any:
-    archive = zipfile.ZipFile(file)
-    names = [name for name in archive.namelist() if not name.endswith("/") and "__MACOSX/" not in name]
-    if len(names) != 1:
-        raise OSError(f"the archive has {len(names)} files, expected 1")
-    return archive.open(names[0])
-
-
-_DECOMPRESSORS: dict[str, Any] = {"gz": gzip.open, "bz2": bz2.open, "xz": lzma.open, "zip": _open_zip}

@@ -15,7 +15,7 @@ from livestage.feed.files.access import FileChangedError, ListedFile, ReadError,
 from livestage.feed.files.csv_input import ReadOptions
 from livestage.feed.files.file_source import FileSource
 from livestage.feed.files.identity import FileIndex
-from livestage.feed.files.names import is_data_name
+from livestage.feed.files.names import check_table_logs, is_data_name
 from livestage.feed.locations import SourceUrl
 from livestage.feed.notices import Notices
 from livestage.feed.schema import Schema
@@ -81,6 +81,9 @@ class _ObjectReader(io.RawIOBase):
         self._file_system, self._info = file_system, info
         with _convert_errors(info.path):
             self._file = file_system.open_input_file(info.path)
+            self._etag = self._file.metadata().get("ETag")
+            if _get_signature(file_system.get_file_info(info.path)) != _get_signature(info):
+                raise FileChangedError(f"s3://{info.path} was replaced after it was listed")
 
     def readable(self) -> bool:
         return True
@@ -95,7 +98,8 @@ class _ObjectReader(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         with _convert_errors(key := self._info.path):
             size: int = self._file.readinto(buffer)
-            if _get_signature(self._file_system.get_file_info(key)) != _get_signature(self._info):
+            current = self._file_system.open_input_file(key)
+            if (current.size(), current.metadata().get("ETag")) != (self._file.size(), self._etag):
                 raise FileChangedError(f"s3://{key} was replaced while it was read")
         return size
 
@@ -109,20 +113,26 @@ class BucketSource(FileSource):
     ) -> None:
         super().__init__(url, schema, notices, options, index)
         self._key, self._file_system = str(url).removeprefix("s3://"), create_file_system()
-        self._listing_count = 0
+        self._newest_time_ns, self._newest_listing_time = 0, 0.0
+        """The latest time in any signature, and the monotonic time at which it was first listed."""
 
     def _list_all_files(self) -> dict[str, ListedFile]:
-        while True:
-            try:
-                infos = self._list_objects()
-                break
-            except ReadError as error:
-                if not self.options.should_follow:
-                    raise
-                self.notices.report_once(f"waiting for the source: {error}", (self.name, self._listing_count))
-                time.sleep(self.poll_interval_s)
-        self._listing_count += 1
-        return {name: self._create_file(name, info) for name, info in sorted(infos.items())}
+        """A signature is stable once its second has ended by the server's clock, which may differ from ours.
+
+        A later second in the listing shows that, and so does a second that has passed since a listing.
+        """
+        elapsed_ns = 1e9 * (time.monotonic() - self._newest_listing_time)
+        infos = self._list_objects()
+        newest_time_ns = max((_get_signature(info).change_time_ns for info in infos.values()), default=0)
+        if newest_time_ns != self._newest_time_ns:
+            self._newest_time_ns, self._newest_listing_time, elapsed_ns = newest_time_ns, time.monotonic(), 0
+        files = {}
+        for name, info in sorted(infos.items()):
+            signature, open_object = _get_signature(info), partial(_open_object, self._file_system, info)
+            is_stable = signature.change_time_ns < newest_time_ns or elapsed_ns > TIME_RESOLUTION_NS
+            path = f"s3://{info.path}"
+            files[name] = ListedFile(name, path, signature, info.mtime_ns, False, is_stable, {}, open_object)
+        return files
 
     def _list_objects(self) -> dict[str, pyarrow.fs.FileInfo]:
         with _convert_errors(self._key):
@@ -133,12 +143,9 @@ class BucketSource(FileSource):
             infos = self._file_system.get_file_info(pyarrow.fs.FileSelector(self._key, True, recursive=True))
         objects = {info.path.removeprefix(f"{self._key}/"): info for info in infos if info.is_file}
         skipped = {name for name in objects if "/." in f"/{name}" or not is_data_name(name)}
+        check_table_logs(self.name, objects, skipped)
         self.notices.report_names(f"{self.name}: skipped as hidden or not CSV", sorted(skipped))
         return {name: info for name, info in objects.items() if name not in skipped}
-
-    def _create_file(self, name: str, info: pyarrow.fs.FileInfo) -> ListedFile:
-        open_object = partial(_open_object, self._file_system, info)
-        return ListedFile(name, f"s3://{info.path}", _get_signature(info), info.mtime_ns, False, open_object)
 
 
 def _open_object(file_system: pyarrow.fs.S3FileSystem, info: pyarrow.fs.FileInfo) -> io.BufferedIOBase:

@@ -13,7 +13,7 @@ from livestage.feed.proposer.notations import check_notation
 from livestage.feed.proposer.proposal import SeriesProposer, propose_schema
 from livestage.feed.proposer.samples import MAX_SAMPLE_BYTES, LayoutSample, SampleFile, SampleTable
 from livestage.feed.rows import RejectedRow
-from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError
+from livestage.feed.schema import SampleTooSmallError, Schema, SchemaError, format_setting
 from livestage.feed.source import Lag
 
 
@@ -73,6 +73,16 @@ class CsvInput:
             tables = list(self.create_reader(name, True, header).split_tables(data, is_end=False))
         samples = (LayoutSample(t.layout, self.schema.missing, [SampleTable(file, t, "")]) for t in tables)
         return {check_notation(s, self.schema) for s in samples} == {True} or len(data) >= MAX_SAMPLE_BYTES
+
+    def report_partial_line(self, description: str, name: str) -> None:
+        """No reader can tell a complete line without a terminator from a cut one, so a key decides."""
+        if self.schema.has_final_terminator is None and not get_record_format(name):
+            waiting, reading = (format_setting("has_final_terminator", value) for value in (True, False))
+            self.notices.report_once(
+                f"add `{reading}` to the --schema file if complete files lack the last terminator, or "
+                f"`{waiting}` if a line without one is always incomplete"
+            )
+        self.notices.report_names(description, [name])
 
     def create_reader(
         self, name: str, is_quiet: bool, header: tuple[str, ...] | None = None, schema: Schema | None = None

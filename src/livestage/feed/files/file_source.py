@@ -2,19 +2,21 @@
 
 import itertools
 import math
+import re
 import time
 from collections.abc import Iterator, Mapping
+from functools import partial
 from pathlib import Path
 
-from livestage.feed.files.access import FileChangedError, ListedFile, ReadError, list_files, open_file
+from livestage.feed.files.access import FileChangedError, ListedFile, ReadError, list_files
 from livestage.feed.files.csv_input import CsvInput, ReadOptions
 from livestage.feed.files.identity import CopyInDoubtError, Declarations, FileIndex
-from livestage.feed.files.names import get_record_format
+from livestage.feed.files.names import get_format_kind, get_record_format
 from livestage.feed.files.scan import Scan, ScanHistory, list_samples
 from livestage.feed.locations import Location
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.samples import SampleFile
-from livestage.feed.schema import Schema
+from livestage.feed.schema import SampleTooSmallError, Schema
 from livestage.feed.source import Chunk, Lag, Position, SourceChangedError
 from livestage.protocol.errors import InvalidInputError
 
@@ -38,45 +40,56 @@ class FileSource(CsvInput):
         self._scan: Scan | None = None
         self._history = ScanHistory(index, options.declarations)
         self._doubt_times: dict[str, float] = {}
+        self._listing_count = 0
+        self._files: dict[str, ListedFile] = {}
+        """Of the last listing."""
 
     def list_files(self) -> dict[str, ListedFile]:
         """CSV files often have metadata or copies in another format beside them, which are no input.
 
         Spark and Hadoop write unfinished parts under a directory such as `_temporary`.
         """
-        files = self._list_all_files()
+        files, index = self._retry_listing(), self._history.index
+        for name, earlier in self._files.items():
+            if (
+                earlier.pass_results
+                and earlier.is_stable
+                and name in files
+                and files[name].signature == earlier.signature
+            ):
+                files[name].pass_results.update(earlier.pass_results)
+        self._files = files
         if files.keys() == {self.path.name}:
             return files
-        is_csv = not all(map(get_record_format, self._history.index.records or files))
+        is_csv = "csv" in (index.formats or map(get_format_kind, index.records or files))
         skipped = [n for n in files if (bool(get_record_format(n)) if is_csv else not _is_record_part(n))]
         formats = "CSV" if is_csv else "Parquet or JSON lines, without the names that start with _"
-        self.notices.report_names(f"{self.name}: skipped, since the source is {formats}", skipped)
+        remedy = " (another format needs another --producer)" * (
+            self.options.is_stream and bool(index.formats)
+        )
+        self.notices.report_names(f"{self.name}: skipped, since the source is {formats}{remedy}", skipped)
         for name in skipped:
             del files[name]
         return files
-
-    def read_samples(self) -> list[SampleFile]:
-        files = self.list_files()
-        if not any(sample.read_start(1) for sample in list_samples(files, self.options.should_follow)):
-            self._explain_empty_sample(files)
-        return list_samples(files, self.options.should_follow)
 
     def get_lag(self) -> Lag | None:
         return Lag(self._scan.get_unread_bytes(), "bytes") if self._scan else None
 
     def prepare_schema(self) -> None:
         while not self.is_schema_proposed:
-            if not self.extend_schema(self.read_samples(), self.options.should_follow):
+            if not self._propose_schema():
                 time.sleep(self.poll_interval_s)
 
     def check_partitions(
         self, submitted: Mapping[str, Position], read: Mapping[str, Position]
     ) -> Mapping[str, bool]:
+        self._restore_formats(read)
         offsets = [position.offset for key, position in submitted.items() if read.get(key) != position]
         history = ScanHistory(self._history.index, self._history.declarations)
         return Scan(self, self.list_files(), read, history, offsets).check_partitions(submitted)
 
     def read_chunks(self, positions: Mapping[str, Position]) -> Iterator[Chunk | None]:
+        self._restore_formats(positions)
         for scan_count in itertools.count(1):
             start_time = time.monotonic()
             self._scan = scan = Scan(self, self.list_files(), positions, self._history, ())
@@ -99,17 +112,52 @@ class FileSource(CsvInput):
 
     def _list_all_files(self) -> dict[str, ListedFile]:
         assert isinstance(self.path, Path)
-        return list_files(self.path, self.notices)
+        try:
+            return list_files(self.path, self.notices)
+        except OSError as error:
+            raise ReadError(f"{self.path} cannot be listed: {error}") from error
 
-    def _explain_empty_sample(self, files: Mapping[str, ListedFile]) -> None:
-        for name in filter(get_record_format, files):
+    def _retry_listing(self) -> dict[str, ListedFile]:
+        self._listing_count += 1
+        while True:
             try:
-                with open_file(files[name]) as opened:
-                    opened.read_bytes(0, 1)
+                return self._list_all_files()
             except ReadError as error:
                 if not self.options.should_follow:
                     raise
-                self.notices.report_once(f"waiting for {name}: {error}", (name, type(error).__name__))
+                self.notices.report_once(f"waiting for the source: {error}", (self.name, self._listing_count))
+                time.sleep(self.poll_interval_s)
+
+    def _restore_formats(self, positions: Mapping[str, Position]) -> None:
+        """A state file that is new, or from release 0.5.0, lacks them."""
+        if not (formats := self._history.index.formats):
+            formats.update(get_format_kind(position.name) for position in positions.values() if position.name)
+
+    def _propose_schema(self) -> bool:
+        """Return `False` to wait for more rows. A file that cannot be read now is like a later one."""
+        errors: dict[str, ReadError] = {}
+        should_follow = self.options.should_follow
+
+        def read_sample(sample: SampleFile, size: int) -> bytes:
+            try:
+                return sample.read_start(size)
+            except ReadError as error:
+                errors[sample.name] = error
+                return b""
+
+        samples = list_samples(self.list_files(), should_follow)
+        try:
+            samples = [item._replace(read_start=partial(read_sample, item)) for item in samples]
+            is_proposed = self.extend_schema(samples, should_follow)
+        except SampleTooSmallError:
+            if errors:
+                raise next(iter(errors.values())) from None
+            raise
+        if should_follow:
+            self._wait_for_errors(errors)
+        else:
+            self.notices.report_names("unreadable, and so not in the schema's sample", list(errors))
+        return is_proposed
 
     def _wait_for_errors(self, errors: Mapping[str, InvalidInputError]) -> None:
         now = time.monotonic()
@@ -123,7 +171,8 @@ class FileSource(CsvInput):
                 self._history.declarations = Declarations((*new_files, name), continued_files)
             if not isinstance(error, FileChangedError):
                 limit = f" up to {DOUBT_TIMEOUT_S:.0f} s" * (name in self._doubt_times)
-                self.notices.report_once(f"waiting{limit} for {name}: {error}", (name, type(error).__name__))
+                subject = name, re.sub(r"\d+", "", str(error))
+                self.notices.report_once(f"waiting{limit} for {name}: {error}", subject)
 
 
 def _is_record_part(name: str) -> bool:

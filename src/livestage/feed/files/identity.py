@@ -12,6 +12,7 @@ explains that. Each other case has two readings, and is refused until the user d
 import fnmatch
 import glob
 import itertools
+import posixpath
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, MutableMapping
 from dataclasses import dataclass, field
@@ -68,6 +69,10 @@ class FileIndex:
     headers: set[tuple[str, ...]] = field(default_factory=set)
     earlier_schemas: list[Schema] = field(default_factory=list)
     """Each is completed from the new files that it cannot read."""
+    formats: set[str] = field(default_factory=set)
+    """The `get_format_kind` of each file that was read. It outlasts the files."""
+    row_digests: MutableMapping[str, bytes] = field(default_factory=dict)
+    """See `RecentRows`."""
 
     def add_earlier_schemas(self, schemas: Iterable[Schema]) -> None:
         self.earlier_schemas += [schema for schema in schemas if schema not in self.earlier_schemas]
@@ -152,7 +157,10 @@ class Identifier:
         is_unheld = partition in self._earlier_names and partition not in self._holders
         for name in names:
             self._partitions[key, self.rotations.get_current_name(name)][partition] = None
-        if self._rules.is_strict and (self._heads.get(partition) != 0 or is_unheld):
+        is_movable = (
+            self._heads.get(partition) != 0 if self._rules.is_strict else partition not in self._holders
+        )
+        if is_movable or (self._rules.is_strict and is_unheld):
             self._partitions[key, ""][partition] = None
         else:
             self._partitions[key, ""].pop(partition, None)
@@ -320,18 +328,42 @@ class Identifier:
                 return False  # The file has earlier rows again, which undo a revision of known values.
             # A file's stem can be the id of its series, so equal files with other stems are other data.
             is_same_stem = self.rotations.get_stem(name) == self.rotations.get_stem(last_name)
-            return is_same_stem or (holders[0] == name and self._is_related(name, partition))
+            is_successor = self._is_related(name, partition) or self._is_moved(name, partition)
+            return is_same_stem or (holders[0] == name and is_successor)
         if self._heads.get(partition) != 0 or self._is_related(name, partition):
             return True
         has_grown = probe.end is None or probe.end.offset > offset
         is_renamed = has_grown or self._is_renamed(name, probe, partition)
         return bool(earlier_names) and holders[0] == name and is_renamed
 
+    def _is_moved(self, name: str, partition: str) -> bool:
+        """Whether the file has the partition's inode, or its name in a subdirectory, as after a copy."""
+        if self._has_birth(name, partition):
+            return True
+        directory, base = posixpath.split(
+            earlier := remove_compression_suffix(self._positions[partition].name)
+        )
+        moved = remove_compression_suffix(name)
+        is_below = moved.startswith(posixpath.join(directory, "")) and posixpath.basename(moved) == base
+        is_gone = self._files.keys().isdisjoint([earlier, self._positions[partition].name])
+        return is_gone and (is_below or moved.endswith(f"/{earlier}"))
+
+    def _has_birth(self, name: str, partition: str) -> bool:
+        earlier_names, birth = self._earlier_names.get(partition, []), read_birth(self._files[name])
+        return birth is not None and any(self._records[other].birth == birth for other in earlier_names)
+
+    def get_series_stem(self, name: str, partition: str) -> str:
+        """A file that was moved keeps its stem, which can be the id of its series."""
+        position = self._positions.get(partition)
+        if position is None or self._rules.is_strict:
+            return self.rotations.get_series_stem(name)
+        is_related = self.rotations.get_current_name(name) == self.rotations.get_current_name(position.name)
+        return position.summary or self.rotations.get_series_stem(name if is_related else position.name)
+
     def _is_renamed(self, name: str, probe: Probe, partition: str) -> bool:
         """A renaming keeps the modification time, or the inode. A mirror can shift all names."""
-        earlier_names, birth = self._earlier_names.get(partition, []), read_birth(self._files[name])
-        is_same = birth is not None and any(self._records[other].birth == birth for other in earlier_names)
-        return is_same or self._has_time(probe, partition) or any(n in self._files for n in earlier_names)
+        is_shifted = any(other in self._files for other in self._earlier_names.get(partition, ()))
+        return self._has_birth(name, partition) or self._has_time(probe, partition) or is_shifted
 
     def _has_time(self, probe: Probe, partition: str) -> bool:
         records = (self._records[name] for name in self._earlier_names.get(partition, ()))

@@ -6,6 +6,8 @@ import re
 from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, Literal
 
+from livestage.protocol.errors import InvalidInputError
+
 if TYPE_CHECKING:
     from livestage.feed.files.access import ListedFile
 
@@ -17,6 +19,8 @@ _STEM_SUFFIX = re.compile(rf"(\.\d+|-[-\d]{{8,}})(?={_EXTENSION}$)", re.IGNORECA
 """With its `extension` option, logrotate puts the number or the date before the extension."""
 _STEM_SUFFIXES = re.compile(rf"(\.\d+|-[-\d]{{8,}})+(?={_EXTENSION}$)", re.IGNORECASE)
 _INDEX_SUFFIX = re.compile(r"\.(0|[1-9]\d{0,2})")
+_TABLE_LOG = re.compile(r"(.*/|)(_delta_log/|\.hoodie(?:/|$)|metadata/(?=[^/]*\.metadata\.json(\.gz)?$))")
+"""Of Delta Lake, Hudi or Iceberg. The first group is the table's directory."""
 
 
 def is_data_name(name: str) -> bool:
@@ -27,6 +31,23 @@ def get_record_format(name: str) -> Literal["json", "parquet"] | None:
     """Return `None` for CSV."""
     suffix = match[0].lower() if (match := _DATA_SUFFIX.search(name)) else ""
     return "parquet" if "parquet" in suffix else "json" if "json" in suffix else None
+
+
+def get_format_kind(name: str) -> Literal["csv", "records"]:
+    return "records" if get_record_format(name) else "csv"
+
+
+def check_table_logs(source_name: str, names: Iterable[str], other_names: Iterable[str]) -> None:
+    """A table format keeps superseded and uncommitted files, and only its log tells them from the others."""
+    logs = {match[1]: match[0] for match in map(_TABLE_LOG.match, other_names) if match}
+    parquet_names = [name for name in names if get_record_format(name) == "parquet"] if logs else []
+    for directory, log_name in logs.items():
+        if any(name.startswith(directory) for name in parquet_names):
+            raise InvalidInputError(
+                f"{source_name} has the log of a Delta Lake, Iceberg or Hudi table in {log_name}, so its "
+                "Parquet files can have deleted or repeated rows. Export the table's rows to another "
+                "directory, and use that as the source"
+            )
 
 
 def is_encoded(name: str) -> bool:

@@ -75,7 +75,7 @@ class PipeSource(CsvInput):
             if is_stream and (timeout_s <= 0 or not self._poller.poll(1000 * timeout_s)):
                 break
             self._sample += self._read_bytes()
-        is_complete = self._has_ended and not self.options.should_follow
+        is_complete = self._has_ended and self._is_last_line_complete()
         return [SampleFile(self.name, lambda size: bytes(self._sample[:size]), is_complete)]
 
     def _find_repeated_partition(self, positions: Mapping[str, Position]) -> str | None:
@@ -89,7 +89,7 @@ class PipeSource(CsvInput):
             self.check_notation(self.name, bytes(self._sample))
             scanner = RowScanner(self.create_reader(self.name, is_quiet=False), get_stem(self.name))
             try:
-                is_end = self._has_ended and not self.options.should_follow
+                is_end = self._has_ended and self._is_last_line_complete()
                 chunks = scanner.scan_bytes(bytes(self._sample), is_end)
             except UnknownHeaderError:
                 schema, self.is_schema_proposed = self.schema, False
@@ -111,10 +111,14 @@ class PipeSource(CsvInput):
     def _scan_rest(self, scanner: RowScanner) -> Iterator[Chunk]:
         while not self._has_ended:
             yield from scanner.scan_bytes(self._read_bytes())
-        if self.options.should_follow and scanner.reader.has_partial_line():
+        if not self._is_last_line_complete() and scanner.reader.has_partial_line():
             self.notices.report_once(f"{self.name} ends with an unterminated line, which is not read")
         else:
             yield from scanner.scan_bytes(b"", is_end=True)
+
+    def _is_last_line_complete(self) -> bool:
+        has_terminator = self.schema.has_final_terminator
+        return not (self.options.should_follow if has_terminator is None else has_terminator)
 
     def _read_bytes(self) -> bytes:
         """Wait for the first byte, and then take what has arrived."""

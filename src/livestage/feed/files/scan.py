@@ -7,7 +7,7 @@ import os
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
-from functools import cache, partial
+from functools import cache, cached_property, partial
 
 from msgspec import structs
 
@@ -16,7 +16,14 @@ from livestage.feed.files import access, identity
 from livestage.feed.files.access import FileChangedError, ListedFile, ReadError, Signature, read_start
 from livestage.feed.files.csv_input import CsvInput
 from livestage.feed.files.identity import Decision, Declarations, FileIndex, FileRecord, Probe, get_key
-from livestage.feed.files.names import Rotations, get_record_format, is_encoded, remove_compression_suffix
+from livestage.feed.files.names import (
+    Rotations,
+    get_format_kind,
+    get_record_format,
+    is_encoded,
+    remove_compression_suffix,
+)
+from livestage.feed.files.overlaps import RecentRows
 from livestage.feed.files.scanner import FileScanner, list_row_values, list_text_digests, skip_rows
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.proposal import propose_schema
@@ -29,8 +36,6 @@ from livestage.protocol.errors import InvalidInputError
 MAX_OPEN_SCANNERS = 16_384
 MAX_VERIFICATION_SHARE = 0.05
 """Of the time, for comparing a growing file from its start. In between, only its tail is compared."""
-TIMESTAMP_RESOLUTION_S = 0.05
-"""A file that has changed this recently may change again without a new signature."""
 MAX_SHIFTED_LINES = 1000
 """A key can move a file's first rows up by this many lines without hiding that the file was fed."""
 _COMPARED_BYTES = 4096
@@ -56,6 +61,10 @@ class ScanHistory:
     declarations: Declarations
     scanners: dict[str, _OpenScanner] = field(default_factory=dict)
     missed_names: set[str] = field(default_factory=set)
+
+    @cached_property
+    def recent_rows(self) -> RecentRows:
+        return RecentRows(self.index.row_digests)
 
 
 def list_samples(files: Mapping[str, ListedFile], should_follow: bool) -> list[SampleFile]:
@@ -85,7 +94,6 @@ class Scan:
         self._history = history
         self._records = history.index.records
         self._offsets, self._list_written_paths = set(offsets), cache(access.list_written_paths)
-        self._stable_time_ns = time.time_ns() - TIMESTAMP_RESOLUTION_S * 1e9
         options, report = source.options, source.notices.report_once
         rules = identity.Rules(options.is_strict(), source.schema.identity == "path", options.should_follow)
         index, declarations = history.index, history.declarations
@@ -148,8 +156,11 @@ class Scan:
                 except (ReadError, SourceChangedError) as error:
                     self.errors[name] = error
                 except UnknownHeaderError as error:
-                    self._add_header(name, error)
                     self.errors[name] = FileChangedError(f"{name} has a further header")
+                    try:
+                        self._add_header(name, error)
+                    except ReadError as read_error:
+                        self.errors[name] = read_error
 
     def _inspect_file(self, name: str) -> None:
         """Find the file unchanged, or continued by its open scanner, or else probe it."""
@@ -227,7 +238,9 @@ class Scan:
                 for chunk in scanner.scan_last_line():
                     record_digests(chunk)
             except SchemaError as error:
-                if not end.offset and (isinstance(error, UnknownHeaderError) or not self._is_growing(name)):
+                if not end.offset and (
+                    isinstance(error, UnknownHeaderError) or not self._source.options.is_stream
+                ):
                     raise
         if scanner.first_digest is None:
             self._empty_names.add(name)
@@ -236,6 +249,8 @@ class Scan:
         key, line_count = get_key(scanner.first_digest), max(line_count, line_numbers[0])
         if get_record_format(name):  # Its rows have the numbers of records, and one can have several lines.
             line_count = count_lines(data, 1 + line_numbers[:2][-1])
+        if not (data and line_count):
+            raise FileChangedError(f"{name} was rewritten while it was read")
         texts = list_text_digests(data, self._source.schema.encoding, line_count + MAX_SHIFTED_LINES)
         is_changed = any(self._identifier.keys_by_text.get(text, set()) - {key} for text in texts)
         return Probe(key, texts[:line_count][-1], is_changed, head, digests, end, file.modification_time_ns)
@@ -265,20 +280,27 @@ class Scan:
         scanner, start = item.scanner, self._positions.get(item.partition, Position())
         header, birth = self._headers[name], access.read_birth(file)
         record = FileRecord(item.partition, file.modification_time_ns, birth, header, file.is_link)
+        self._history.index.formats.add(get_format_kind(name))
         self._records[name], error = record, FileChangedError(f"{name} was rewritten while it was read")
+        stem = self._identifier.get_series_stem(name, item.partition)
+        summary = stem if stem != self._rotations.get_series_stem(name) else ""
         for chunk in skip_rows(self._iterate_chunks(name, item, start), start, error):
             if not item.partition.startswith(get_key(scanner.first_digest or 0)):
                 raise error
             self._identifier.add_holder(name, item.partition, scanner.head)
             if not is_encoded(name):
                 self._set_unread_size(name, file.signature.size - scanner.byte_count)
-            yield replace(chunk, partition=item.partition)
+            rows = replace(chunk.rows, stem=stem)
+            chunk = replace(chunk, partition=item.partition, rows=rows, summary=summary)
+            if self._source.options.is_strict():
+                self._history.recent_rows.add_chunk(chunk)
+            yield chunk
         self._identifier.add_holder(name, item.partition)
-        is_stable = item.is_verified and file.signature.change_time_ns < self._stable_time_ns
+        is_stable = item.is_verified and file.is_stable
         item.signature = file.signature if is_stable else None
         if scanner.has_partial_line():
             if is_stable or not self._source.options.should_follow:
-                self._source.notices.report_names("waiting for the rest of", [name])
+                self._source.report_partial_line("waiting for the rest of", name)
         else:
             self._records[name] = structs.replace(record, end=scanner.position, signature=item.signature)
         if self._source.options.should_follow and not scanner.has_ended:
@@ -313,7 +335,23 @@ class Scan:
         is_new = decision.partition not in self._positions and not decision.skipped_count
         if is_new and not self._history.declarations.is_new(name):
             self._check_new_file(name, probe)
+            return decision._replace(skipped_count=self._count_overlap(name, probe))
         return decision
+
+    def _count_overlap(self, name: str, probe: Probe) -> int:
+        """Return the number of a new file's first rows that were fed from others. It must be declared."""
+        if not self._source.options.is_strict() or self._source.schema.identity == "path":
+            return 0
+        chunks = self._create_scanner(name, is_quiet=True).iterate_chunks(self.files[name])
+        overlap = self._history.recent_rows.find_overlap(int(probe.key, 16), chunks, self._positions)
+        if overlap is None or self._history.declarations.is_continued(name):
+            return overlap[1] if overlap else 0
+        (partition, count), pattern = overlap, glob.escape(name)
+        raise SourceChangedError(
+            f"{name} starts with {count} rows that were read from {self._positions[partition].name}",
+            f"Delete them, or pass --continue-file {pattern} to skip them, or --new-file {pattern} to feed "
+            "all its rows",
+        )
 
     def _check_new_file(self, name: str, probe: Probe) -> None:
         """Raise if a file whose start matches no partition may still be misread or repeated."""
@@ -375,36 +413,37 @@ class Scan:
         if not scanner.has_partial_line():
             yield from scanner.scan_last_line() if is_encoded(name) or not options.should_follow else ()
         elif scanner.position.offset + 1 == start.offset or self._is_last_line_complete(name):
-            if options.is_stream:
-                self._source.notices.report_names("a last line without a terminator is read in", [name])
+            if options.is_stream and self._source.schema.has_final_terminator is None:
+                self._source.report_partial_line("a last line without a terminator is read in", name)
             try:
                 yield from scanner.scan_last_line()
             except SchemaError as error:
-                if not self._is_growing(name):
+                if not options.is_stream:  # A later run of a stream may find the rest.
                     raise
                 self._source.notices.report_once(f"the unterminated last line is left for later: {error}")
-
-    def _is_growing(self, name: str) -> bool:
-        """Whether a later run may find the rest of an invalid last line."""
-        is_appendable = not (is_encoded(name) or self.files[name].open_object)
-        return self._source.options.is_stream and is_appendable
 
     def _is_last_line_complete(self, name: str) -> bool:
         """Decide it for an unterminated line. `copytruncate` can cut a row, and leaves no header behind."""
         file, names = self.files[name], self._groups[self._rotations.get_current_name(name)]
+        if has_terminator := self._source.schema.has_final_terminator:
+            return False
         plain_name, rest = remove_compression_suffix(name), names[names.index(name) :]
         if later_names := [other for other in rest if remove_compression_suffix(other) != plain_name]:
             start, next_start = (read_start(self.files[n], _COMPARED_BYTES) for n in (name, later_names[0]))
             if next_start.startswith(start) or start.startswith(next_start):
                 return False
-            if start.splitlines()[0] != next_start.splitlines()[0]:
+            if not get_record_format(name) and start.splitlines()[0] != next_start.splitlines()[0]:
                 self._cut_names[later_names[0]] = name
                 return False
-        if is_encoded(name) or file.open_object:
+        if remove_compression_suffix(name) != name:  # Its writer has closed it.
             return True
-        if self._source.options.should_follow or not access.wait_until_settled(file):
+        if self._source.options.should_follow and has_terminator is None:
             return False
-        return os.path.realpath(file.path) not in self._list_written_paths()
+        if file.open_object:
+            return True
+        return (
+            access.wait_until_settled(file) and os.path.realpath(file.path) not in self._list_written_paths()
+        )
 
     def _create_scanner(self, name: str, is_quiet: bool, schema: Schema | None = None) -> FileScanner:
         reader = self._source.create_reader(name, is_quiet, self._default_headers[name], schema)

@@ -28,7 +28,7 @@ from livestage.feed.csv_reader.numbers import (
     split_quantity,
 )
 from livestage.feed.csv_reader.reader import CsvReader, Table
-from livestage.feed.csv_reader.records import Mask, TextDecoder, match_cells
+from livestage.feed.csv_reader.records import MALFORMED_PREFIX, Mask, TextDecoder, match_cells
 from livestage.feed.notices import Notices
 from livestage.feed.proposer.headers import FoundHeader, find_header
 from livestage.feed.proposer.names import PORT_NAME
@@ -209,7 +209,8 @@ class Sampler:
         text = TextDecoder(file.name, self.schema.encoding).decode_bytes(data, is_end).lstrip("\0")
         text += "\n" * is_end
         if file.has_records:
-            if titles := tuple(map(str.strip, next(csv.reader(io.StringIO(text)), ()))):
+            titles = tuple(map(str.strip, next(csv.reader(io.StringIO(text)), ())))
+            if titles and not text.startswith(MALFORMED_PREFIX):
                 self._add_layout(file.name, FoundHeader(",", titles, 1))
             else:
                 self.unread_files.append((file, data, is_end))
@@ -270,6 +271,12 @@ class Sampler:
     def check_unread_files(self, schema: Schema) -> None:
         """Such a file must have no rows, or rows of a layout of `schema`, as after `copytruncate`."""
         for file, data, is_end in self.unread_files:
+            if file.has_records:
+                if not schema.layouts:  # It raises for a malformed record, which explains the lack of rows.
+                    CsvReader(file.name, schema, Notices(lambda _: None), has_records=True).read_rows(
+                        data, is_end
+                    )
+                continue
             try:
                 next(CsvReader(file.name, schema, Notices(lambda _: None)).split_tables(data, is_end), None)
             except UnknownHeaderError:

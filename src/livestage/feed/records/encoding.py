@@ -11,31 +11,51 @@ from typing import IO, Any
 
 import msgspec
 
-from livestage.feed.csv_reader.records import MAX_RECORD_CHARACTERS
+from livestage.feed.csv_reader.records import MALFORMED_PREFIX, MAX_RECORD_CHARACTERS
 from livestage.feed.files.names import list_partition_directories
 
 BLOCK_ROW_COUNT = 4096
 HEADER_BYTES = 1 << 20
-"""The lines in this many bytes at the start of a JSON lines file give its columns."""
+"""After this many bytes of a JSON lines file, a field that is null adds no column."""
+MAX_QUOTED_BYTES = 1 << 16
+"""Of a malformed record, in the file of rejected rows."""
 
 Record = Mapping[str, Any]
 """The value of each field: a number, text, a date or `None`."""
 
 _CONVERTED_TYPES = frozenset({dict, list, bool})
 _DECODER = msgspec.json.Decoder(dict[str, Any])
+_STRING_OR_CONSTANT = re.compile(rb'"(?:[^"\\]++|\\.)*+"?|NaN|-?Infinity')
+_CONSTANTS = {b"NaN": b"null", b"Infinity": b'"inf"', b"-Infinity": b'"-inf"'}
+"""JSON lacks them, but Python writes them. Each is read as the cell that a CSV export has."""
 
 
 class RecordError(ValueError):
     """The bytes are no valid record."""
 
+    text = ""
+    """The record, if it is known."""
+
 
 def decode_record(data: bytes) -> Record:
     """A blank line and a tombstone have no fields."""
-    if len(data) > MAX_RECORD_CHARACTERS:
-        raise RecordError(f"the record exceeds {MAX_RECORD_CHARACTERS} bytes")
     try:
+        if len(data) > MAX_RECORD_CHARACTERS:
+            raise RecordError(f"the record exceeds {MAX_RECORD_CHARACTERS} bytes")
         text = data.removeprefix(codecs.BOM_UTF8).strip()
-        return flatten_record(_DECODER.decode(text)) if text else {}
+        return _decode_object(text) if text else {}
+    except RecordError as error:
+        error.text = data[:MAX_QUOTED_BYTES].strip().decode(errors="backslashreplace")
+        raise
+
+
+def _decode_object(text: bytes) -> Record:
+    try:
+        try:
+            record = _DECODER.decode(text)
+        except msgspec.DecodeError:
+            record = _DECODER.decode(_STRING_OR_CONSTANT.sub(lambda m: _CONSTANTS.get(m[0], m[0]), text))
+        return flatten_record(record)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise RecordError(f"expected a JSON object in UTF-8 ({error})") from error
 
@@ -93,41 +113,54 @@ def parse_partition_keys(file_name: str) -> Record:
         raise RecordError(f"the names of its directories: {error}") from error
 
 
-def iterate_json_blocks(file: IO[bytes], keys: Record) -> Iterator[bytes]:
-    """Yield a header, and a row for each line. The rows before an invalid line precede its error."""
-    header: tuple[str, ...] = ()
-    for records in _iterate_json_records(file):
-        if keys:
-            records = [record and {**keys, **record} for record in records]
-        if not header:
-            header = list_field_names(records)
-            yield encode_rows([header] if header else [])
-        yield encode_rows(map(record.get, header) for record in records)
-
-
-def _iterate_json_records(file: IO[bytes]) -> Iterator[list[Record]]:
-    records: list[Record] = []
-    names, size = set[str](), 0
-    for number, line in enumerate(iter(lambda: file.readline(MAX_RECORD_CHARACTERS + 1), b""), 1):
+def read_json_header(file: IO[bytes]) -> tuple[str, ...]:
+    """Return the fields of all lines, as a CSV export has them."""
+    names, size = dict[str, Any](), 0
+    for line in _iterate_lines(file):
         try:
             record = decode_record(line)
-            if size < HEADER_BYTES:
-                names.update(record)
-            elif unknown := [name for name in record.keys() - names if record[name] is not None]:
-                raise RecordError(
-                    f"the field {min(unknown)!r} is in no line of the first {HEADER_BYTES} bytes. Add it to "
-                    "the first line, with the value null"
-                )
-        except RecordError as error:
-            yield records
-            raise RecordError(f"line {number}: {error}") from error
-        records.append(record)
-        if (size := size + len(line)) >= HEADER_BYTES and (
-            len(records) == number or len(records) >= BLOCK_ROW_COUNT
-        ):
-            yield records
-            records = []
-    yield records
+        except RecordError:
+            record = {}
+        if not record.keys() <= names.keys():
+            names |= {
+                name: None for name, value in record.items() if size < HEADER_BYTES or value is not None
+            }
+        size += len(line)
+    return tuple(names)
+
+
+def iterate_json_blocks(file: IO[bytes], header: Sequence[str], keys: Record) -> Iterator[bytes]:
+    """Yield `keys` and `header`, and a row for each line.
+
+    An unterminated line is complete if it is an object. Otherwise its row is unterminated too.
+    """
+    if header:
+        yield encode_rows([header := tuple(dict.fromkeys([*keys, *header]))])
+    lines, names = _iterate_lines(file), set(header)
+    while block := list(itertools.islice(lines, BLOCK_ROW_COUNT)):
+        writer = csv.writer(text := io.StringIO())
+        for line in block:
+            try:
+                record = decode_record(line)
+            except RecordError as error:
+                payload = " ".join(urllib.parse.quote(item) for item in (str(error)[:1000], error.text))
+                text.write(MALFORMED_PREFIX + payload + "\n" * line.endswith(b"\n"))
+                continue
+            if not record.keys() <= names and any(record[name] is not None for name in record.keys() - names):
+                raise RecordError("a line was rewritten while it was read")
+            writer.writerow(map(({**keys, **record} if keys and record else record).get, header))
+        yield text.getvalue().encode()
+
+
+def _iterate_lines(file: IO[bytes]) -> Iterator[bytes]:
+    """A line above `MAX_RECORD_CHARACTERS` loses its middle, and stays above it."""
+    for line in iter(lambda: file.readline(MAX_RECORD_CHARACTERS + 1), b""):
+        # A writer without O_APPEND leaves NUL bytes in a truncated file.
+        part, line = line, line.lstrip(b"\0")
+        while not part.endswith(b"\n") and (part := file.readline(MAX_RECORD_CHARACTERS)):
+            if len(line) <= MAX_RECORD_CHARACTERS or part.endswith(b"\n"):
+                line = (line + part).lstrip(b"\0")
+        yield line
 
 
 def iterate_parquet_blocks(file: IO[bytes], keys: Record) -> Iterator[bytes]:
@@ -161,7 +194,7 @@ def iterate_parquet_blocks(file: IO[bytes], keys: Record) -> Iterator[bytes]:
 
     row_count = 0
     try:
-        parquet = pyarrow.parquet.ParquetFile(file, page_checksum_verification=True)
+        parquet = pyarrow.parquet.ParquetFile(file, page_checksum_verification=True, pre_buffer=False)
         # pandas stores an index without a name, such as the row numbers that a filter has left.
         fields = [field for field in parquet.schema_arrow if field.name.startswith("__index_level_")]
         index_names = [field.name for field in fields if pa.types.is_integer(field.type)]

@@ -12,7 +12,7 @@ import xxhash
 
 from livestage.feed.locations import SourceUrl
 from livestage.feed.records.encoding import RecordError, decode_record
-from livestage.feed.records.record_source import Entry, RecordBlock, SourceUnavailableError
+from livestage.feed.records.record_source import Entry, RecordBlock, SourceUnavailableError, get_next_offset
 from livestage.feed.source import Lag, Position, SourceChangedError
 from livestage.protocol.errors import InvalidInputError
 
@@ -63,6 +63,8 @@ class KafkaReader:
             raise InvalidInputError(f"the source is {url}, expected kafka://BROKER/TOPIC")
         self.name, self._topic, self._handle_gap = str(url), url.path, handle_gap
         self._lags: dict[str, int] = {}
+        self._verified_partitions: set[str] = set()
+        """This reader has compared their last record, and fetches it again only with a further one."""
         self._client_error = ""
         stated = load_settings()
         self._secrets = [
@@ -80,8 +82,16 @@ class KafkaReader:
 
     def read_blocks(self, positions: Mapping[str, Position]) -> Generator[RecordBlock, None, None]:
         with self._convert_errors():
-            starts, ends = self._find_ranges(positions)
-            unfinished = {key for key in starts if starts[key] < ends[key]}
+            firsts, ends = self._find_ranges(positions)
+            yield from self._skip_deleted_offsets(positions, firsts)
+            starts, unfinished = {}, set()
+            for key, end in ends.items():
+                position = positions.get(key, Position())
+                # It is the last record that was read, whose digest shows a replaced topic.
+                starts[key] = max(firsts[key], position.offset - 1)
+                self._lags[key] = max(0, end - max(firsts[key], get_next_offset(position)))
+                if self._lags[key] or (starts[key] < end and key not in self._verified_partitions):
+                    unfinished.add(key)
             self._consumer.assign([kafka.TopicPartition(self._topic, int(k), starts[k]) for k in unfinished])
             deadline = time.monotonic() + REQUEST_TIMEOUT_S
             while unfinished:
@@ -90,30 +100,37 @@ class KafkaReader:
                         raise kafka.KafkaException(f"no record has arrived in {REQUEST_TIMEOUT_S:.0f} s")
                     continue
                 blocks: dict[str, list[Entry]] = {}
+                next_offsets: dict[str, int] = {}
                 for message in messages:
                     key, error = str(message.partition()), message.error()
                     if error and error.code() != kafka.KafkaError._PARTITION_EOF:
                         raise kafka.KafkaException(error)
                     if key not in unfinished:
                         continue
-                    if error or (entry := _create_entry(message)).offset >= ends[key]:
+                    entries = blocks.setdefault(key, [])
+                    # The end of a partition follows its transaction markers and aborted records.
+                    next_offsets[key] = (message.offset() or 0) + (not error)
+                    if not error and self._is_new_entry(key, entry := _create_entry(message), positions):
+                        entries.append(entry)
+                    self._lags[key] = min(self._lags[key], max(0, ends[key] - next_offsets[key]))
+                    if error or next_offsets[key] >= ends[key]:
+                        self._lags[key] = 0
                         unfinished.remove(key)
-                    if not error and self._is_new_entry(key, entry, positions.get(key, Position())):
-                        blocks.setdefault(key, []).append(entry)
-                        self._lags[key] = max(0, ends[key] - entry.offset)
-                    self._lags[key] *= key in unfinished
-                yield from (RecordBlock(key, entries) for key, entries in blocks.items())
+                        self._verified_partitions.add(key)
+                for key, entries in blocks.items():
+                    if entries or next_offsets[key] > get_next_offset(positions.get(key, Position())):
+                        yield RecordBlock(key, entries, next_offset=next_offsets[key])
                 deadline = time.monotonic() + REQUEST_TIMEOUT_S
             self._consumer.unassign()
 
     def _find_ranges(self, positions: Mapping[str, Position]) -> tuple[dict[str, int], dict[str, int]]:
-        """A range starts with the last record that was read, whose digest shows a replaced topic."""
+        """Return the first offset of each partition, and its end."""
         topic = self._consumer.list_topics(self._topic, timeout=REQUEST_TIMEOUT_S).topics[self._topic]
         if topic.error:
             raise kafka.KafkaException(topic.error)
         if missing := positions.keys() - set(map(str, topic.partitions)):
             raise SourceChangedError(f"{self.name} lacks partition {min(missing)}, from which rows were fed")
-        starts, ends = {}, {}
+        firsts, ends = {}, {}
         for key in map(str, sorted(topic.partitions)):
             partition, offset = (
                 kafka.TopicPartition(self._topic, int(key)),
@@ -122,17 +139,27 @@ class KafkaReader:
             offsets = self._consumer.get_watermark_offsets(partition, timeout=REQUEST_TIMEOUT_S)
             if offsets is None:
                 raise kafka.KafkaException(f"the offsets of partition {key} have not arrived")
-            first, ends[key] = offsets
+            firsts[key], ends[key] = offsets
             if offset > ends[key]:
                 change = f"ends before offset {ends[key]}, but was read up to offset {offset - 1}"
                 raise SourceChangedError(f"{self.name}, partition {key}, {change}")
-            if 0 < offset < first:
-                change = f"the offsets {offset} to {first - 1} were deleted unread"
-                self._handle_gap(key, f"{self.name}, partition {key}: {change}")
-            starts[key], self._lags[key] = max(first, offset - 1), ends[key] - max(first, offset)
-        return starts, ends
+        return firsts, ends
 
-    def _is_new_entry(self, partition: str, entry: Entry, position: Position) -> bool:
+    def _skip_deleted_offsets(
+        self, positions: Mapping[str, Position], firsts: Mapping[str, int]
+    ) -> Iterator[RecordBlock]:
+        """The first pass starts at the earliest records. After it, a partition without a position is at 0."""
+        offsets = {key: get_next_offset(positions.get(key, Position())) for key in firsts}
+        deleted = {key: first for key, first in firsts.items() if offsets[key] < first}
+        has_rows = any(position.offset for position in positions.values())
+        for key, first in deleted.items():
+            if has_rows or key in positions:
+                change = f"the offsets {offsets[key]} to {first - 1} were deleted unread"
+                self._handle_gap(key, f"{self.name}, partition {key}: {change}")
+        yield from (RecordBlock(key, [], next_offset=first) for key, first in deleted.items())
+
+    def _is_new_entry(self, partition: str, entry: Entry, positions: Mapping[str, Position]) -> bool:
+        position = positions.get(partition, Position())
         if entry.offset == position.offset and entry.digest != position.digest:
             change = f"has another record at offset {entry.offset - 1} than was read"
             raise SourceChangedError(f"{self.name}, partition {partition}, {change}")

@@ -175,7 +175,7 @@ class PrometheusReader:
         return [f"{{__name__={name},{self._selector[1:]}" for name in names]
 
     def _read_late_blocks(self, position: Position, offsets: Iterator[int]) -> Iterator[RecordBlock]:
-        """Read each range before `position` again that has more samples than were read."""
+        """Read each range before `position` again that has another number of samples than were read."""
         start_time, time_ms = time.monotonic(), _get_time_ms(position.offset)
         read_counts, last_start_ms = self._counts.counts, max(self._counts.counts)
         stops = dict(itertools.pairwise([*read_counts, time_ms]))
@@ -191,7 +191,9 @@ class PrometheusReader:
                 f"{_format_time(starts[0])} to {_format_time(stops[starts[-1]])} than were read (they were "
                 f"backfilled, or stored later than the `delay` of {self._delay_ms / 1000:g} s)",
             )
-        for start_ms in starts if self._can_repeat else ():
+        # In a range that has lost samples, the count does not show whether it has also gained some.
+        changed_starts = [start for start, count in late_counts.items() if count and counts[start]]
+        for start_ms in changed_starts if self._can_repeat else ():
             for window in self._iterate_windows(start_ms, stops[start_ms] + 1):
                 entries, label_names = self._list_entries(window)
                 yield RecordBlock(

@@ -8,18 +8,21 @@ from dataclasses import replace
 from functools import cache
 from typing import NamedTuple, Protocol
 
+import msgspec
 import numpy as np
 from msgspec import structs
 
-from livestage.feed.column_names import normalize_titles
+from livestage.feed.column_names import normalize_name, normalize_titles
+from livestage.feed.csv_reader.dates import is_date
 from livestage.feed.csv_reader.reader import CsvReader, check_record_schema
 from livestage.feed.files.csv_input import CsvInput, ReadOptions
 from livestage.feed.notices import Notices
+from livestage.feed.proposer.names import TIME_NAME, TIME_WORD, UNIX_TIME_NAME
 from livestage.feed.proposer.samples import SampleFile
 from livestage.feed.records.encoding import Record, RecordError, encode_records, list_field_names
 from livestage.feed.rows import RejectedRow
-from livestage.feed.schema import Role, SampleTooSmallError, Schema, SchemaError, format_setting
-from livestage.feed.source import Chunk, Lag, Position
+from livestage.feed.schema import Role, Schema, SchemaError, format_setting
+from livestage.feed.source import Chunk, Lag, Position, create_empty_chunk
 from livestage.protocol.errors import InvalidInputError
 
 POLL_INTERVAL_S = 1.0
@@ -47,9 +50,20 @@ class RecordBlock(NamedTuple):
     """The fields that are known to tell series apart."""
     summary: str = ""
     """The `Position.summary` after each record."""
+    next_offset: int = 0
+    """If it is set, no further record has an `Entry.offset` up to it. `entries` may then be empty."""
 
     def get_end(self) -> Position:
         return Position(self.entries[-1].offset, self.entries[-1].digest, summary=self.summary)
+
+
+def get_next_offset(position: Position) -> int:
+    """Return the offset up to which no row follows `position`, for a reader that sets `next_offset`.
+
+    The summary has the ends of a range without rows. It applies to no position before that range.
+    """
+    start, stop = map(int, (position.summary or "0 0").split())
+    return max(position.offset, stop if start <= position.offset else 0)
 
 
 class RecordReader(Protocol):
@@ -96,22 +110,46 @@ class RecordSource(CsvInput):
         read = dict(positions)  # Unlike `positions`, it is also after the records that gave no row.
         while True:
             self.is_scan_complete = False
-            with self._tolerate_outage(), contextlib.closing(self._reader.read_blocks(dict(read))) as blocks:
-                for block in (block for block in blocks if block.entries):
-                    self._check_offsets(block, read.get(block.partition, Position()))
+            with self._tolerate_outage(), contextlib.closing(self._read_blocks(dict(read))) as blocks:
+                for block in blocks:
+                    self._check_offsets(block, start := read.get(block.partition, Position()))
                     earlier_schema = self.schema
                     if (admitted := self._admit_fields(block)) is None:
                         break
                     if self.schema is not earlier_schema and self.options.propose_series is None:
                         yield None  # The feed stores the layout, so that a key can name its new columns.
-                    yield from self._convert_block(admitted, positions)
-                    read[block.partition] = block.get_end()
+                    yield from self._add_next_offset(
+                        block, self._convert_block(admitted, positions), positions
+                    )
+                    end = block.get_end() if block.entries else start
+                    summary = f"{end.offset} {block.next_offset}" if block.next_offset else end.summary
+                    read[block.partition] = end._replace(summary=summary)
                 else:
                     self.is_scan_complete = True
             if not self.options.should_follow:
                 return
             yield None
             time.sleep(POLL_INTERVAL_S)
+
+    def _read_blocks(self, positions: Mapping[str, Position]) -> Generator[RecordBlock, None, None]:
+        try:
+            with contextlib.closing(self._reader.read_blocks(positions)) as blocks:
+                yield from (block for block in blocks if block.entries or block.next_offset)
+        except OSError as error:
+            raise SourceUnavailableError(f"{self.name} cannot be read: {error}") from error
+
+    def _add_next_offset(
+        self, block: RecordBlock, chunks: Iterator[Chunk], positions: Mapping[str, Position]
+    ) -> Iterator[Chunk]:
+        """Store the offsets without a row after the last one, so that their deletion is no loss."""
+        for chunk in chunks:
+            is_last = block.next_offset and chunk.offsets[-1] == block.entries[-1].offset
+            is_followed = is_last and chunk.offsets[-1] < block.next_offset
+            yield replace(chunk, summary=f"{chunk.offsets[-1]} {block.next_offset}") if is_followed else chunk
+        position = positions.get(block.partition, Position())
+        if block.next_offset and get_next_offset(position) < block.next_offset:
+            summary = f"{position.offset} {block.next_offset}"
+            yield create_empty_chunk(block.partition, position._replace(summary=summary))
 
     @contextlib.contextmanager
     def _tolerate_outage(self) -> Iterator[None]:
@@ -133,7 +171,7 @@ class RecordSource(CsvInput):
 
     def _read_sample(self) -> list[RecordBlock]:
         sample, record_count = [], 0
-        with contextlib.closing(self._reader.read_blocks({})) as blocks:
+        with contextlib.closing(self._read_blocks({})) as blocks:
             for block in blocks:
                 sample.append(block)
                 if (record_count := record_count + len(block.entries)) >= MAX_SAMPLE_RECORDS:
@@ -154,17 +192,50 @@ class RecordSource(CsvInput):
         return [select_header(tuple(record)) for record in _list_records(block)]
 
     def _admit_fields(self, block: RecordBlock) -> RecordBlock | None:
-        """Add a layout for new fields, or else mark their records invalid. `None` awaits more records."""
+        """Add a layout for new fields. `None` awaits more records.
+
+        An error about the new fields is a question that `on_invalid` does not answer, unless the record
+        could be a row under no key.
+        """
+        if None not in self._select_headers(block):
+            return block
+        pairs = zip(block.entries, self._select_headers(block), strict=True)
+        block = block._replace(entries=[self._check_fields(e) if h is None else e for e, h in pairs])
         if None not in (headers := self._select_headers(block)):
             return block
         try:
             return block if self._propose_layouts([block], should_add=True) else None
-        except SampleTooSmallError:
-            raise
         except SchemaError as error:
-            invalid = RecordError(f"the record has new fields, which give no valid layout ({error})")
-        pairs = zip(block.entries, headers, strict=True)
-        return block._replace(entries=[e._replace(record=invalid) if h is None else e for e, h in pairs])
+            name, offset = (
+                self._describe_partition(block.partition),
+                block.entries[headers.index(None)].offset,
+            )
+            cause = f"{name}, offset {offset - 1}: the record has new fields, and {error.cause}"
+            raise type(error)(cause, *error.settings) from error
+
+    def _check_fields(self, entry: Entry) -> Entry:
+        """Return `entry` with the known spelling of each field, or as an invalid one."""
+        assert not isinstance(entry.record, RecordError)
+        layouts = list(map(self.schema.resolve_layout, self.schema.layouts))
+        titles = {
+            name: title for item in layouts for name, title in zip(item.names, item.header, strict=True)
+        }
+        fields, names = tuple(entry.record), normalize_titles(tuple(entry.record))
+        known, time_names = set(titles.values()), {layout.time_column for layout in layouts}
+        if len(set(names)) < len(names) or not any(map(normalize_name, fields)):
+            cause = f"the fields {list(fields)} are no valid names of columns"
+        elif self.options.propose_series is not None and not any(
+            name in time_names or _may_be_time(name, value)
+            for name, value in zip(names, entry.record.values(), strict=True)
+        ):
+            cause = f"the record has new fields, and no time among {list(fields)}"
+        else:
+            pairs = zip(fields, names, strict=True)
+            spellings = (field if field in known else titles.get(name, field) for field, name in pairs)
+            return entry._replace(record=dict(zip(spellings, entry.record.values(), strict=True)))
+        error = RecordError(cause)
+        error.text = msgspec.json.encode(entry.record, enc_hook=str).decode()
+        return entry._replace(record=error)
 
     def _propose_layouts(self, blocks: Sequence[RecordBlock], should_add: bool = False) -> bool:
         """Return `False` if that needs more records. Without `should_add`, known layouts may suffice."""
@@ -217,13 +288,13 @@ class RecordSource(CsvInput):
 
     def _reject_entries(self, partition: str, entries: Sequence[Entry]) -> None:
         name = self._describe_partition(partition)
-        for offset, error, _ in (entry for entry in entries if isinstance(entry.record, RecordError)):
+        for offset, error in ((e.offset, e.record) for e in entries if isinstance(e.record, RecordError)):
             message = f"{name}, offset {offset - 1}: {error}"
             if self.schema.on_invalid == "stop":
                 raise SchemaError(message, format_setting("on_invalid", "skip"))
             self.notices.report_once(f"invalid records are skipped, the first in {message}", (name, "skip"))
             if self.options.on_rejected is not None:
-                self.options.on_rejected([RejectedRow(name, offset - 1, str(error), message)])
+                self.options.on_rejected([RejectedRow(name, offset - 1, str(error), error.text or message)])
 
     def _create_sample(self, text: bytes) -> SampleFile:
         name = f"the sample of {self.name}"
@@ -231,6 +302,11 @@ class RecordSource(CsvInput):
 
     def _describe_partition(self, partition: str) -> str:
         return f"{self.name}, partition {partition}"
+
+
+def _may_be_time(name: str, value: object) -> bool:
+    is_named = TIME_NAME.fullmatch(name) or UNIX_TIME_NAME.fullmatch(name) or TIME_WORD.search(name)
+    return bool(is_named) or is_date(str(value))
 
 
 def _list_records(block: RecordBlock) -> list[Record]:
