@@ -185,12 +185,46 @@ def test_retention_neither_hides_a_backfilled_sample_nor_is_taken_for_one(
     assert cluster.list_values() == list(range(48))
 
 
+@pytest.mark.parametrize(
+    ("job", "deleted_count"),
+    [
+        (None, 1),
+        (JOB, 1),
+        (JOB, 2),
+        pytest.param(None, 2, marks=pytest.mark.xfail(strict=True, reason="retention also lowers a count")),
+    ],
+)
+def test_late_sample_is_found_although_others_of_its_range_were_deleted(tmp_path, job, deleted_count):
+    def format_indices(indices):
+        return "".join(f"a {10 + i % 7} {START_TIME + INTERVAL_S * i}\n" for i in indices) + "# EOF\n"
+
+    indices, cluster = [index for index in range(90) if index != 30], FakeCluster()
+    with run_prometheus(tmp_path, format_indices(indices)) as server:
+        feed_url(url := create_url(server, "a"), cluster, tmp_path, job=job)
+        server.kill_process()
+        shutil.rmtree(tmp_path / "data")
+        import_samples(tmp_path, format_indices(range(deleted_count, 90)))
+        server.start_process()
+        if job is None:
+            with pytest.raises(SourceChangedError, match=r"has other values.*--continue-file samples"):
+                feed_url(url, cluster, tmp_path)
+        else:
+            assert (
+                feed_source(parse_location(url), cluster, tmp_path, job=job)[0].get_cursor().row_count == 90
+            )
+
+
+def test_summary_without_sums_has_its_counts():
+    counts = SampleCounts.decode("3600005 7 2", 3)
+    assert counts.counts == {3600005: 7, 3 * HOUR_MS: 3} and not counts.has_other_sum(3600005, 1)
+
+
 def test_counts_of_a_year_are_exact_and_have_a_bounded_size():
     counts = SampleCounts({(first_ms := 1000 * START_TIME + 5): 0})
     for hour in range(8760):
-        counts.add_samples(first_ms + hour * HOUR_MS, 10**7)
+        counts.add_samples(first_ms + hour * HOUR_MS, 10**7, [1e15 / 3])
     hours = np.diff(np.array(list(counts.counts)) // HOUR_MS)
-    assert list(counts.counts.values()) == [*(10**7 * hours), 10**7] and len(counts.encode()) < 1024
+    assert list(counts.counts.values()) == [*(10**7 * hours), 10**7] and len(counts.encode()) < 2048
     assert hours.max() <= 2 * 8760 / MAX_RANGE_COUNT and list(hours[-2:]) == [1, 1]
     assert SampleCounts.decode(counts.encode(), 10**7).counts == counts.counts
 

@@ -5,6 +5,7 @@ The samples are ordered by time and then by labels. An offset has the time, and 
 The API cannot list samples by their arrival, so a late one is found by counting. A position has the number of
 samples that were read in each range of time: that of the last range in its digest, and the others in its
 summary. The server counts them again. Each range has its own count, since retention lowers the oldest ones.
+The sum of a range's values shows samples that have replaced as many others.
 """
 
 import itertools
@@ -149,21 +150,24 @@ class PrometheusReader:
 
     def _create_block(self, entries: list[Entry], label_names: list[str]) -> RecordBlock:
         """Count `entries`, which are of one hour."""
-        counts = itertools.count(1 + self._counts.add_samples(_get_time_ms(entries[0].offset), len(entries)))
+        time_ms, values = _get_time_ms(entries[0].offset), _list_values(entries)
+        counts = itertools.count(1 + self._counts.add_samples(time_ms, len(entries), values))
         entries = [Entry(item.offset, item.record, item.digest | next(counts)) for item in entries]
         return RecordBlock(PARTITION, entries, label_names, self._counts.encode())
 
-    def _count_samples(self, start_ms: int, stop_ms: int, expected_count: int) -> int:
-        part_ms, count = max(1, (stop_ms - start_ms) // (1 + expected_count // MAX_COUNTED_SAMPLES)), 0
+    def _count_samples(self, start_ms: int, stop_ms: int, expected_count: int) -> dict[str, float]:
+        """Return their `count` and their `sum`."""
+        part_ms = max(1, (stop_ms - start_ms) // (1 + expected_count // MAX_COUNTED_SAMPLES))
+        totals = {"count": 0.0, "sum": 0.0}
         for part_start_ms, part_stop_ms in itertools.pairwise([*range(start_ms, stop_ms, part_ms), stop_ms]):
             length_ms, fields = part_stop_ms - part_start_ms, {"time": f"{(part_stop_ms - 1) / 1000:.3f}"}
             # Both have one start, so their difference is the same whether or not the server includes that.
             ranges = f"[{length_ms + 1}ms]", f"[1ms] offset {length_ms}ms"
-            for selector in self._list_metric_selectors(ranges[0], fields):
-                terms = (f"(sum(count_over_time({selector}{item})) or vector(0))" for item in ranges)
+            for selector, name in itertools.product(self._list_metric_selectors(ranges[0], fields), totals):
+                terms = (f"(sum({name}_over_time({selector}{item})) or vector(0))" for item in ranges)
                 (total,) = self._run_query(fields | {"query": " - ".join(terms)}, tuple[_Series])
-                count += round(float(total.value[1]))
-        return count
+                totals[name] += float(total.value[1])
+        return totals
 
     def _list_metric_selectors(self, time_range: str, fields: dict[str, str]) -> list[str]:
         """`count_over_time` drops the metric's name, and refuses series that then have equal labels."""
@@ -175,11 +179,15 @@ class PrometheusReader:
         return [f"{{__name__={name},{self._selector[1:]}" for name in names]
 
     def _read_late_blocks(self, position: Position, offsets: Iterator[int]) -> Iterator[RecordBlock]:
-        """Read each range before `position` again that has another number of samples than were read."""
+        """Read each range before `position` again that has other samples than were read."""
         start_time, time_ms = time.monotonic(), _get_time_ms(position.offset)
         read_counts, last_start_ms = self._counts.counts, max(self._counts.counts)
         stops = dict(itertools.pairwise([*read_counts, time_ms]))
-        counts = {start: self._count_samples(start, stops[start], read_counts[start]) for start in stops}
+        totals = {start: self._count_samples(start, stops[start], read_counts[start]) for start in stops}
+        counts, sums = {s: round(totals[s]["count"]) for s in stops}, {s: totals[s]["sum"] for s in stops}
+        last_entries = [item for item in self._read_time_entries(time_ms) if item.offset <= position.offset]
+        is_last_time_stored = last_entries and last_entries[-1].offset == position.offset
+        sums[last_start_ms] += sum(_list_values(last_entries)) if is_last_time_stored else math.nan
         counts[last_start_ms] += position.offset - (time_ms << INDEX_BITS)
         late_counts = {start: count - read_counts[start] for start, count in counts.items()}
         late_counts[last_start_ms] += max(0, (self._find_offset(position) or 0) - position.offset)
@@ -191,21 +199,27 @@ class PrometheusReader:
                 f"{_format_time(starts[0])} to {_format_time(stops[starts[-1]])} than were read (they were "
                 f"backfilled, or stored later than the `delay` of {self._delay_ms / 1000:g} s)",
             )
+        replaced_starts = [s for s in stops if not late_counts[s] and self._counts.has_other_sum(s, sums[s])]
+        if replaced_starts and not self._can_repeat:
+            start, stop = _format_time(replaced_starts[0]), _format_time(stops[replaced_starts[-1]])
+            self._handle_gap(PARTITION, f"{self.name} has other values from {start} to {stop} than were read")
         # In a range that has lost samples, the count does not show whether it has also gained some.
-        changed_starts = [start for start, count in late_counts.items() if count and counts[start]]
+        changed_starts = [s for s in stops if (late_counts[s] and counts[s]) or s in replaced_starts]
         for start_ms in changed_starts if self._can_repeat else ():
             for window in self._iterate_windows(start_ms, stops[start_ms] + 1):
                 entries, label_names = self._list_entries(window)
                 yield RecordBlock(
                     LATE_PARTITION, [Entry(next(offsets), e.record) for e in entries], label_names
                 )
-        self._counts, self._count_time = SampleCounts(counts), time.monotonic() + interval_s
+        self._counts, self._count_time = SampleCounts(counts, sums), time.monotonic() + interval_s
 
     def _find_offset(self, position: Position) -> int | None:
         """Return the present one of the sample before `position`. A late sample of its time can raise it."""
-        time_ms = _get_time_ms(position.offset)
-        entries, _ = self._list_entries(next(self._iterate_windows(time_ms, time_ms + 1)))
+        entries = self._read_time_entries(_get_time_ms(position.offset))
         return next((item.offset for item in entries if item.digest == position.digest & ~COUNT_MASK), None)
+
+    def _read_time_entries(self, time_ms: int) -> list[Entry]:
+        return self._list_entries(next(self._iterate_windows(time_ms, time_ms + 1)))[0]
 
     def _iterate_windows(self, start_ms: int, end_ms: int) -> Iterator[_Window]:
         while start_ms < (stop_ms := min(start_ms + self._window_ms, end_ms)):
@@ -272,6 +286,10 @@ class PrometheusReader:
         """A proxy's JSON body can have the same fields as that of Prometheus."""
         credential = self._headers.get("Authorization", "").rpartition(" ")[2]
         return str(value).replace(credential, "***") if credential else str(value)
+
+
+def _list_values(entries: list[Entry]) -> list[float]:
+    return [float(item.record["value"]) for item in entries if isinstance(item.record, Mapping)]
 
 
 def _get_time_ms(offset: int) -> int:
