@@ -170,15 +170,18 @@ def test_expired_offsets_without_a_row_are_no_gap(
     """A tombstone and a skipped record stand for a transaction's marker, which the mock writes corrupt."""
 
     def run_feed():
-        feed_url(broker.url, cluster, tmp_path if has_state_file else None, job=job, on_invalid="skip")
+        feed_url(broker.url, cluster, tmp_path, job=job, on_invalid="skip")
 
     cluster, row_count = FakeCluster(), row_count if has_state_file else 40
     send_values(broker, 0, row_count, 0)
     if is_later:
         run_feed()
     broker.send_records([None, b"{"])
+    run_feed()
     send_values(broker, 100, 104, 1)
     run_feed()
+    if not has_state_file:
+        (tmp_path / "test.sqlite").unlink()
     batch_count = len(cluster.batches)
     expire_offsets(monkeypatch, {"0": row_count + 2})
     send_values(broker, row_count, 48, 0)

@@ -14,6 +14,7 @@ from livestage.forecasting import batcher as batchers
 from livestage.forecasting import dataset
 from livestage.forecasting.batcher import create_batcher
 from livestage.forecasting.series_store import Observations, SeriesStore, create_points
+from livestage.protocol.errors import InvalidInputError
 from tests.feed.csv_files import compute_traffic
 from tests.feed.receivers import JOB
 from tests.forecasting.series_files import list_stored_values
@@ -120,9 +121,18 @@ def test_late_rows_are_inserted_and_those_before_the_retained_ones_are_reported(
 
 def test_descending_rows_are_not_counted_again_after_the_state_is_lost(monkeypatch):
     monkeypatch.setattr(batchers, "MAX_RETAINED_OBSERVATIONS", 100)
-    stream = Stream().add_rows(rows := create_rows(range(500, 0, -1)))
+    parts = [create_rows(range(start, start - 50, -1), "a") for start in range(500, 0, -50)]
+    stream = Stream().add_rows(*parts)
+    batch_count = len(stream.batches)
     stream.restart(())
-    assert len(stream.add_rows(rows).batches) == 16
+    assert len(stream.add_rows(*parts).batches) == batch_count > 0
+
+
+def test_long_file_with_its_newest_row_first_is_refused(monkeypatch):
+    monkeypatch.setattr(batchers, "MAX_RETAINED_OBSERVATIONS", 100)
+    assert Stream().add_rows(create_rows(range(100, 0, -1))).batches
+    with pytest.raises(InvalidInputError, match=r"a\.csv has its newest rows first.*--steps"):
+        Stream().add_rows(create_rows(range(500, 0, -1)))
 
 
 def test_further_series_share_the_retained_observations_and_a_restart_counts_no_row_again(monkeypatch):

@@ -203,6 +203,12 @@ class WindowBatcher(SeriesBatcher):
         if bounds[-1] < len(row_indices):
             dataset.add_observations(observations.select(slice(bounds[-1], None)))
         if expired_count := dataset.store.expired_count - expired_count:
+            if rows.line_numbers[-1] > dataset.store.max_count and np.sign(np.diff(rows.times)).sum() < 0:
+                raise InvalidInputError(
+                    f"{rows.source_name} has its newest rows first, and a stream retains only the latest "
+                    f"{dataset.store.max_count} values of a series. Pass --steps to train on all its rows, "
+                    "or sort it by time, oldest first"
+                )
             self.notices.report_once(
                 f"{rows.source_name}: {expired_count} values from line {rows.line_numbers[0]} on are older "
                 f"than the {dataset.store.max_count} that their series retain, and are not used now"
