@@ -22,10 +22,23 @@ every second origin: first with weights that trained on unchanged windows, then 
 I expected retraining to matter, and it gains nothing: such windows are rare, and clipping already limits their loss. So batches are unchanged, every job keeps its bits, and released weights get the fix.
 The options were compared on the scored part, so these figures are not out of sample.
 
-The chosen rule replaces recent values beyond 3, and earlier ones beyond 20 unless they recur, since a nightly backup is a peak to forecast. The usual range omits 1/40 of the values at each end.
+The chosen rule replaces recent values beyond 2, and earlier ones beyond 20 unless they recur at equal distances, since a nightly backup is a peak to forecast. The usual range omits 1/40 of the values at each end.
 More values than that raise the deviation enough to be within the clipping limit. Clipping at a fence was not built: the forecast would stay at the fence.
 
-What remains: four or more huge outliers in separate runs of one history count as a pattern, and coarsen its forecast. A plain `validate` and `Client.predict` run the model on the batch as it is.
+A trial of 21 faults on synthetic traffic, with weights from Milan, showed three gaps in the first version. With `log_scale`, a last value of 30 times the traffic was within the range, and gave
+forecasts of 12 to 19 times: recent values are now also judged in the data's unit. An outage of 24 slots gave a median of up to 275 times, and five scattered outliers counted as a pattern.
+
+What remains: with `log_scale`, two long outages in one history look like nightly zeros, and the median was 1 to 54% of the traffic. A spike within twice the range is left to the model. A plain `validate` and `Client.predict` run the model on the batch as it is.
 
 ## Quantiles
 
+The same weights, with quantiles 0.1, 0.5 and 0.9 after 1,000 steps, scored by release `39ddf362` and with the final rules. Each cell has the MAE, the pinball loss and the coverage.
+
+| Data | Before | After |
+|---|---|---|
+| CESNET `n_bytes` | 0.2436, 0.0882, 82.6% | 0.2348, 0.0846, 82.7% |
+| With `log_scale` | 0.5823, 0.1937, 82.7% | 0.5817, 0.1934, 82.6% |
+| NAB | 0.2652, 0.0897, 80.2% | 0.2585, 0.0867, 80.2% |
+| Milan | 0.1073, 0.0355, 78.6% | The same |
+| With `log_scale` | 0.2057, 0.0680, 76.9% | The same |
+| A day ahead, with a calendar | 0.2337, 0.0803, 74.5% | The same |

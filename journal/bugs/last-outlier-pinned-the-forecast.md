@@ -5,4 +5,4 @@
 - **Cause:** the last value is a window's offset, and the usual level was clipped to 20 deviations from it.
 - **Fix:** a forecast [treats an outlier as a gap](../forecast-outliers.md), from a snapshot and on the fleet.
 - **Test:** `test_outlier_is_forecast_as_a_gap_is` in `tests/forecasting/test_outliers.py`.
-- **Cost:** a real jump of over three times the usual range is followed from its fourth slot on.
+- **Cost:** a real jump of over twice the usual range is followed from its fourth slot on.

@@ -20,7 +20,7 @@ from livestage.forecasting.planning_options import Planning
 from livestage.forecasting.proposal import propose_series
 from livestage.forecasting.scoring import evaluate_forecaster
 from livestage.forecasting.series import Series
-from livestage.forecasting.windows import WindowOptions
+from livestage.forecasting.windows import WindowOptions, restore_values
 from livestage.protocol.batches import decode_batch
 
 
@@ -60,6 +60,10 @@ def forecast_from_fleet(model, module, series):
         (range(-60, -54), 1e6, False),
         ([-1], 0, True),
         ([-1], 1e6, True),
+        ([-1], 30, True),
+        (range(-110, -10), 0, True),
+        (range(-36, -12), 1e-6, True),
+        ([-300, -200, -150, -70, -30], 1e4, False),
     ],
 )
 def test_outlier_is_forecast_as_a_gap_is(forecast, slots, factor, log_scale):
@@ -82,10 +86,19 @@ def test_outlier_is_forecast_as_a_gap_is(forecast, slots, factor, log_scale):
         (range(20, 336, 96), 100),
     ],
 )
-def test_new_level_or_daily_peak_is_no_outlier(slots, factor):
+@pytest.mark.parametrize("log_scale", [False, True])
+def test_new_level_or_daily_peak_is_no_outlier(slots, factor, log_scale):
     values = create_traffic(336)
     values[list(slots)] *= factor
-    np.testing.assert_array_equal(replace_outliers(values[None])[0], values)
+    values = np.log1p(values) if log_scale else values
+    np.testing.assert_array_equal(replace_outliers(values[None], log_scale)[0], values)
+
+
+def test_nightly_zeros_stay_and_bound_a_forecast_with_log_scale():
+    history = np.log1p(create_traffic(336, 1e9) * (np.arange(336) % 96 > 20))[None]
+    np.testing.assert_array_equal(replace_outliers(history, True), history)
+    forecast = restore_values(history, np.array([[-0.5, 1.0]]), log_scale=True)[0]
+    assert forecast[0] < history[0, -1] and forecast[1] == pytest.approx(history.max() + np.log(2))
 
 
 def create_median_forecaster(log_scale):

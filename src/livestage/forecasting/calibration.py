@@ -74,7 +74,7 @@ def widen_quantiles(
         indices = [index, *np.flatnonzero(np.isclose(levels, 1 - levels[index], rtol=0, atol=1e-12))]
         coverage = 1 - len(indices) * min(levels[index], 1 - levels[index])
         margins[:, 0, index] = _compute_margins(misses[..., indices].max(axis=2), coverage)
-    usual = replace_outliers(history)[..., None]
+    usual = replace_outliers(history, options.log_scale)[..., None]
     lowest = -_compute_upper_limits(-forecasts[0], -usual, options.log_scale)
     highest = _compute_upper_limits(forecasts[0], usual, options.log_scale)
     widened = np.sort(np.clip(forecasts[0] + signs * margins, lowest, highest))

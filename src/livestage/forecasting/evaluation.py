@@ -91,7 +91,8 @@ class Forecaster:
         With `quantiles`, the result is [rows, horizon, levels]. `windows.read_windows` gives `covariates`.
         Only a row with a negative value can have a negative forecast.
         """
-        history = replace_outliers(np.asanyarray(history, np.float64))  # Integers could overflow.
+        history = np.asanyarray(history, np.float64)  # Differences of integers can overflow.
+        history = replace_outliers(history, self.options.log_scale)
         try:
             return self._predict_rows(history, covariates)
         except InvalidInputError:
@@ -116,7 +117,7 @@ class Forecaster:
             if isinstance(self._model, WindowModel):
                 sizes = len(history), self.options.horizon, get_planning(self.options).levels
                 output = check_forecast(self._model.get_forecast(output), *sizes)
-        return restore_values(history, output.double().numpy())
+        return restore_values(history, output.double().numpy(), self.options.log_scale)
 
     def find_changes(self) -> dict[str, Change]:
         return {change.path: change for loader in self._loaders for change in loader.find_changes()}

@@ -91,9 +91,9 @@ class LinearBaseline:
         self._weights = np.linalg.solve(gram, products)
 
     def predict_values(self, history: FloatArray) -> FloatArray:
-        history = replace_outliers(history)[:, -self._options.context_length :]
+        history = replace_outliers(history, self._options.log_scale)[:, -self._options.context_length :]
         inputs = _append_constant(build_history_batch(history, self._options)["history"])
-        return restore_values(history, inputs @ self._weights)
+        return restore_values(history, inputs @ self._weights, self._options.log_scale)
 
 
 def evaluate_forecaster(

@@ -26,6 +26,11 @@ MAX_NORMALIZED_VALUE = 20.0
 """Of the model's inputs, and of the targets that it trains on."""
 MAX_SCORED_VALUE = 1e30
 """Sums of such errors fit in float32."""
+MAX_UNBOUNDED_LOG_RATIO = 1000.0
+MAX_LOG_GROWTH = 2.0
+"""With `log_scale`, a forecast is at most this multiple of the highest value, if the history spans more than
+`MAX_UNBOUNDED_LOG_RATIO`, as with outages. A small error of the model is then a large factor.
+"""
 MIN_RELATIVE_SCALE = 1e-3
 MIN_SCALE = 1e-30
 
@@ -112,17 +117,23 @@ def compute_lower_bounds(history: FloatArray) -> FloatArray:
     return np.where(history.min(axis=1, keepdims=True) < 0, -np.inf, 0.0)
 
 
-def restore_values(history: FloatArray, normalized: NDArray[Any]) -> FloatArray:
+def restore_values(history: FloatArray, normalized: NDArray[Any], log_scale: bool = False) -> FloatArray:
     """Return the forecast on the scale of `history`. It is negative only if its row has a negative value.
 
     Quantiles are sorted, so that those of no model cross.
     """
     offset, scale = compute_normalization(history)
     lower_bound = compute_lower_bounds(history)
+    highest = history.max(axis=1, keepdims=True)
+    is_wide = log_scale & (np.ptp(history, axis=1, keepdims=True) > np.log(MAX_UNBOUNDED_LOG_RATIO))
+    upper_bound = np.where(is_wide, highest + np.log(MAX_LOG_GROWTH), np.inf)
     if normalized.ndim == 3:
         normalized = np.sort(normalized)
-        offset, scale, lower_bound = offset[..., None], scale[..., None], lower_bound[..., None]
-    return np.asarray(np.maximum(offset + scale * normalized.astype(np.float64), lower_bound), np.float64)
+        offset, scale = offset[..., None], scale[..., None]
+        lower_bound, upper_bound = lower_bound[..., None], upper_bound[..., None]
+    return np.asarray(
+        np.clip(offset + scale * normalized.astype(np.float64), lower_bound, upper_bound), np.float64
+    )
 
 
 def split_forecast(forecast: FloatArray, planning: Planning) -> tuple[FloatArray, FloatArray]:
