@@ -21,6 +21,7 @@ from tests.simulation.profiles import destroy_all_but, heal_and_require_progress
 from tests.simulation.scenarios import resume_feed, stop_feed, wait_for_setup
 from tests.simulation.scheduler import Violation
 from tests.simulation.simulation import STALL_LIMIT_S, Simulation, create_simulation
+from tests.support.simulated_drains import are_released
 from tests.support.simulation_settings import SHARDED
 
 SINGLE_COMPUTATION = replace(
@@ -141,6 +142,40 @@ def test_current_holder_alone_survives_a_power_loss_in_the_exchange(phase: str, 
         crash_in_phase(simulation, survivors[1], phase, lambda: destroy_all_but(simulation, survivors, True))
         cluster.network.remove_all_faults()
         heal_and_require_progress(simulation, "one_survivor")
+
+
+def test_rerun_ends_when_a_stage_is_lost() -> None:
+    with create_simulation(settings=SHARDED) as simulation:
+        cluster, scheduler = simulation.cluster, simulation.scheduler
+        leave_lagging_survivor(simulation, 1, 0, has_power_loss=True)
+        cluster.start_stopped_nodes()
+        wait_for_setup(simulation, lambda: scheduler.coverage["rerun_step_changed"], "a rerun")
+        for node in cluster.workers:
+            if simulation.history.members[node.name].stage == 0:
+                cluster.kill_node(node)
+        scheduler.run_for(5)
+        views = [node.process.machine.machine.view for node in cluster.workers if node.process is not None]
+        assert {view.rerun_step for view in views if view.stage == 2} == {0}
+
+
+def test_healthy_stage_drains_while_one_stage_is_lost_and_another_lags() -> None:
+    settings = replace(SHARDED, server_count=20, checkpoint_interval_steps=1000)
+    with create_simulation(settings=settings) as simulation:
+        cluster, history, scheduler = simulation.cluster, simulation.history, simulation.scheduler
+        simulation.warm_up()
+        lost, (*crashed, survivor), healthy = map(cluster.get_holders, range(3))
+        survivor.process.pause()
+        head = history.head
+        wait_for_setup(simulation, lambda: history.head >= head + 3, "three commits")
+        for node in crashed + lost:
+            cluster.kill_node(node)
+        survivor.process.resume()
+        scheduler.run_for(15)
+        simulation.operator.drain_workers([node.name for node in healthy], 40)
+        assert scheduler.run_until(lambda: are_released(simulation, healthy), 40)
+        for node in lost:
+            cluster.start_node(node)
+        simulation.require_progress("the_halt")
 
 
 @pytest.mark.parametrize("stage", range(3))

@@ -18,6 +18,8 @@ class CatchUpEstimate(Struct, frozen=True, array_like=True):
     """The committed steps to replay after that."""
     replay_step_s: float = 0.0
     """The time to download or to compute one step, whichever is longer."""
+    is_measured: bool = True
+    """False until a copy has reached the rate of its link. The times then assume a fast link."""
 
     @property
     def work_s(self) -> float:

@@ -76,6 +76,10 @@ class RangeReader:
         self._next_request_id = messenger.random.getrandbits(62)
         self._is_timer_set = False
 
+    def is_link_limited(self, sources: Sequence[str]) -> bool:
+        """Return whether the window of one of `sources` has ended its slow start."""
+        return any(self._windows[source].is_link_limited for source in sources)
+
     def add_read(self, read: Read) -> None:
         self._reads.append(read)
         self._reads.sort(key=lambda item: item.kind is ObjectKind.STATE)

@@ -80,6 +80,8 @@ class DelayWindow:
         self.size = float(MIN_REQUEST_SIZE)
         self.in_flight_bytes = 0
         self.timeout_s = _MIN_TIMEOUT_S
+        self.is_link_limited = False
+        """The last round met a queue or a timeout, so a larger window would not raise the rate."""
         self._meter = RateMeter()
         self._base_delay_s = math.inf
         self._base_expiry_s = math.inf
@@ -112,7 +114,7 @@ class DelayWindow:
             self._finish_round(now_s, priority)
 
     def record_timeout(self) -> None:
-        self.size = float(MIN_REQUEST_SIZE)
+        self.size, self.is_link_limited = float(MIN_REQUEST_SIZE), True
         self.timeout_s = min(_MAX_TIMEOUT_S, self.timeout_s * 2)
 
     def _finish_round(self, now_s: float, priority: ReadPriority) -> None:
@@ -122,6 +124,7 @@ class DelayWindow:
         self._next_base_delay_s = min(self._next_base_delay_s, delay_s)
         target_s = self._get_target_delay(priority)
         is_queue_empty = delay_s - self._base_delay_s < _EMPTY_QUEUE_FRACTION * target_s
+        self.is_link_limited = delay_s - self._base_delay_s >= target_s / 2 or self.size >= MAX_WINDOW_SIZE
         if self._remaining_drain_rounds:
             self._remaining_drain_rounds -= 1
             if not self._remaining_drain_rounds:

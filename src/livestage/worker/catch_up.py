@@ -9,6 +9,8 @@ import enum
 import math
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from livestage.protocol.catch_up import ASSUMED_LINK_BYTES_PER_S, CatchUpEstimate, estimate_catch_up
 from livestage.protocol.environment import is_operator
 from livestage.protocol.errors import check_invariant
@@ -78,6 +80,8 @@ class CatchUp:
         """The most that a failed copy has written. A copy that writes more shows that its error has ended."""
         self._sampled_bytes = 0
         self._recent_bytes = self._recent_s = 0.0
+        self._is_slow_start = False
+        """The copy's windows are still growing, so its rate understates the link's."""
         self._deadline = math.inf
         self._source_compute_s = 0.0
         self._unanswered_s = 0.0
@@ -130,6 +134,11 @@ class CatchUp:
             self._unanswered_s += TIMEOUTS.tick_s
         self._recent_bytes += self._reader.received_bytes - self._sampled_bytes
         self._sampled_bytes = self._reader.received_bytes
+        if self._is_slow_start:
+            self._recent_bytes = max(self._recent_bytes, self._reader.meter.peak_bytes_per_s * self._recent_s)
+            self._is_slow_start = self.copy is not None and not self._reader.is_link_limited(
+                self.copy.get_sources()
+            )
         self._reader.priority = self._choose_priority(view, own)
 
     def is_copy_needed(self, view: View, own: OwnState) -> bool:
@@ -152,6 +161,7 @@ class CatchUp:
         elif outbox.now >= self._retry_time:
             outbox.log_event("copy_started", head=view.head)
             self._reader.meter = RateMeter()  # The link may have become slower since an earlier copy.
+            self._is_slow_start = True
             self.phase, self.copy = CatchUpPhase.COPYING, StateCopy(self._context, self._reader)
         return self.copy is not None
 
@@ -194,12 +204,11 @@ class CatchUp:
                 self._context.outbox.start_task(DeleteFiles([get_partial_path(self._context.stage)]))
 
     def get_progress(self, view: View, own: OwnState, record_sources: tuple[str, ...]) -> CopyProgress:
-        copy = self.copy
-        version = own.version if copy is None else copy.version
-        chunk_bytes = (
-            self._context.state_bytes * (version < 0) if copy is None else copy.get_remaining_bytes()
-        )
-        estimate = self._estimate(view, own, chunk_bytes, version)
+        copy, (version, chunk_bytes) = self.copy, self._get_remaining_copy(own)
+        estimate = self._estimate(view, own, self._get_rate())
+        if self._is_slow_start and chunk_bytes:
+            assumed = self._estimate(view, own, max(self._get_rate(), ASSUMED_LINK_BYTES_PER_S))
+            estimate = replace(assumed, is_measured=False)
         return CopyProgress(
             self._reader.received_bytes - self._start_bytes,
             self._chunk_bytes + (0 if copy is None else copy.chunk_bytes),
@@ -221,7 +230,7 @@ class CatchUp:
         if view.is_urgent or view.has_learner_priority:
             return ReadPriority.CRITICAL
         if self._deadline < math.inf:
-            time_to_head_s = self.get_progress(view, own, ()).estimate.compute_time_to_head(
+            time_to_head_s = self._estimate(view, own, self._get_rate()).compute_time_to_head(
                 view.step_period_s
             )
             time_left_s = self._deadline - self._context.outbox.now - TIMEOUTS.deadline_margin_s
@@ -235,10 +244,17 @@ class CatchUp:
         is_measured = self._recent_bytes > 0 and self._recent_s > 0
         return self._recent_bytes / self._recent_s if is_measured else ASSUMED_LINK_BYTES_PER_S
 
-    def _estimate(self, view: View, own: OwnState, chunk_bytes: int, version: int) -> CatchUpEstimate:
+    def _get_remaining_copy(self, own: OwnState) -> tuple[int, int]:
+        """Return the version from which the replay starts, and the bytes of the chunks that it lacks."""
+        if self.copy is None:
+            return own.version, self._context.state_bytes * (own.version < 0)
+        return self.copy.version, self.copy.get_remaining_bytes()
+
+    def _estimate(self, view: View, own: OwnState, bytes_per_s: float) -> CatchUpEstimate:
+        version, chunk_bytes = self._get_remaining_copy(own)
         lag_steps = 0 if version == NO_VERSION else max(0, view.head - version)
         compute_s = own.step_compute_s or self._source_compute_s
-        return estimate_catch_up(chunk_bytes, lag_steps, own.record_bytes, compute_s, self._get_rate())
+        return estimate_catch_up(chunk_bytes, lag_steps, own.record_bytes, compute_s, bytes_per_s)
 
     def _is_copy_faster(self, view: View, own: OwnState) -> bool:
         """Only a first copy can be, since the steps that commit during a second one must be replayed too."""

@@ -200,9 +200,14 @@ class DrainForecast:
         """Return the time until `stage` has `holder_count` staying holders, which can be infinite."""
         staying = _list_ready_holders(stage)
         missing_count = max(holder_count - len(staying), QUORUM_SIZE - count_hosts(staying))
-        if len(members := stage.list_staying_members()) > count_hosts(members) == 1:
+        slow = [
+            s for s in stage.learners if s.is_slow and s.written_bytes and s.is_live and not s.member.drain
+        ]
+        if len(members := stage.list_staying_members() + slow) > count_hosts(members) == 1:
             return math.inf
-        times_s = [times_to_head_s.get(s.member.name, copy_s) for s in stage.learners if s.is_staying]
+        # A server that is tried in place of a slow learner counts as faster only once it is measured.
+        copy_s = max(copy_s, min((times_to_head_s.get(s.member.name, copy_s) for s in slow), default=0.0))
+        times_s = [times_to_head_s.get(s.member.name, copy_s) for s in stage.learners if s in members]
         if len(times_s) >= missing_count:
             return sorted(times_s)[missing_count - 1]
         has_spare = count_hosts(members) >= QUORUM_SIZE and bool(self._spare_hosts)

@@ -4,13 +4,17 @@ converging <-> stalled (the stage gets another learner) -> failed (the server is
 """
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from livestage.coordinator.context import Context
+from livestage.coordinator.leader.copy_limit import CopyLimit
 from livestage.coordinator.leader.deadlines import compute_handoff_time
 from livestage.coordinator.leader.fleet import Fleet, WorkerState
+from livestage.coordinator.leader.learner_pace import LearnerPace, find_stage_deadlines
 from livestage.coordinator.members import Member
 from livestage.coordinator.placement.copy_queue import QueuedCopy, find_deferred_copies
 from livestage.coordinator.placement.roster import Failure
@@ -60,6 +64,7 @@ class Migration:
     """The deferred learner that copies from this one."""
     exclusive_s: float = 0.0
     """For how long the stage's only holder has sent chunks to this learner first."""
+    pace: LearnerPace = field(default_factory=LearnerPace)
 
     @property
     def is_reported(self) -> bool:
@@ -80,8 +85,14 @@ class Migration:
 
     @property
     def is_slow(self) -> bool:
-        """Whether commits wait for a copy that, at its measured rate, misses P4's 30 s."""
-        return self.exclusive_s >= TIMEOUTS.demotion_s and self.progress.estimate.copy_s > TIMEOUTS.restart_s
+        """Whether its copy and replay, at their measured rates, miss a drain's deadline or P4's 30 s."""
+        return self.pace.is_slow
+
+    @property
+    def has_measured_rate(self) -> bool:
+        """A rate from less than a chunk is mostly the start of the copy."""
+        estimate = self.progress.estimate
+        return estimate.is_measured and bool(self.progress.chunk_bytes or not estimate.copy_s)
 
     def describe_failure(self) -> str:
         if self.is_unlinked:
@@ -105,6 +116,7 @@ class Migrations:
         self._ended: deque[MigrationStatus] = deque(maxlen=MAX_ENDED_MIGRATIONS)
         self._incarnations: dict[str, int] = {}
         """Of the workers in `failures`."""
+        self._copy_limits: defaultdict[int, CopyLimit] = defaultdict(CopyLimit)
         for member in state.members:
             self.handle_member(member)
 
@@ -148,13 +160,13 @@ class Migrations:
         return worker.is_live and member.has_unconfirmed_exit and has_state and idle_s < timeout_s
 
     def estimate_times_to_head(self, step_period_s: float) -> dict[str, float]:
-        """A rate from less than a chunk is mostly the start of the copy, unless that has lasted."""
+        """A copy without a measured rate has no estimate, unless it has had no chunk for a long time."""
         min_time = self._context.get_time() - PROGRESS_TIMEOUT_S
         times_s = {
-            name: progress.estimate.compute_time_to_head(step_period_s)
+            name: item.pace.discount_stall(progress.estimate).compute_time_to_head(step_period_s)
             for name, item in self.running.items()
             if (progress := item.progress).received_bytes
-            and (progress.chunk_bytes or not progress.estimate.copy_s or item.start_time < min_time)
+            and (item.has_measured_rate or (progress.estimate.is_measured and item.start_time < min_time))
         }
         return {name: time_s for name, time_s in times_s.items() if time_s < math.inf}
 
@@ -210,7 +222,10 @@ class Migrations:
         self.failures = {name: item for name, item in self.failures.items() if item.retry_time > min_time}
         for name, migration in self.running.items():
             self._check_progress(migration, self._fleet.workers[name])
-        for stage in {migration.stage for migration in self.running.values()}:
+        stages = {migration.stage for migration in self.running.values()}
+        for stage in self._copy_limits.keys() - stages:
+            del self._copy_limits[stage]
+        for stage in stages:
             self._defer_copies(stage, starved_names)
 
     def check_invariants(self) -> None:
@@ -264,18 +279,32 @@ class Migrations:
         if needs_relay := self._context.job.is_sharded and len(stage.get_live_holders()) == 1:
             holders = stage.get_live_holders()  # The second learner must not share its link with the first.
         learners = [worker for worker in stage.learners if worker.member.name not in starved_names]
-        copies = [self._describe_copy(worker, holders) for worker in learners if self._can_progress(worker)]
-        source_count = 1 if self._are_all_copies_late(index, copies) else len(holders)
-        deferred = find_deferred_copies(copies, source_count) if holders else []
+        deadlines = find_stage_deadlines(stage, self._context.environment.get_unix_time())
+        handoff_s = compute_handoff_time(self._context.manifest.state_sizes[index])
+        copies = [self._describe_copy(w, holders, handoff_s) for w in learners if self._needs_source(w)]
+        deferred = find_deferred_copies(copies, len(holders)) if holders else []
+        limit = self._copy_limits[index]
+        progress = {copy.name: self._get_progress(self.running[copy.name]) for copy in copies}
+        measured = [c.name for c in copies if not c.is_deferred and self.running[c.name].has_measured_rate]
+        if names := limit.choose_copies(now, progress, measured, deadlines, handoff_s):
+            deferred = [copy.name for copy in copies if copy.name not in names]
         if len(holders) == 1 and copies:
             deferred += [worker.member.name for worker in stage.learners if _has_disk_error(worker)]
         running = {copy.name for copy in copies}.difference(deferred)
         for name in (worker.member.name for worker in stage.learners):
             migration = self.running[name]
-            if len(holders) != 1 or self._is_source_saturated(migration):
+            estimate, is_saturated = migration.progress.estimate, self._is_source_saturated(migration)
+            is_exclusive = running == {name} and bool(migration.progress.sources)
+            if len(holders) != 1 or is_saturated:
                 migration.exclusive_s = 0.0
-            elif running == {name} and migration.progress.chunk_bytes and migration.progress.sources:
+            elif is_exclusive and migration.progress.chunk_bytes:
                 migration.exclusive_s += TIMEOUTS.tick_s
+            is_measuring = migration.has_measured_rate and (
+                len(holders) > 1 or is_exclusive or not estimate.copy_s
+            )
+            migration.pace.handle_tick(now, estimate, deadlines, handoff_s, is_measuring)
+            if not holders or limit.is_sufficient or (len(holders) == 1 and is_saturated and estimate.copy_s):
+                migration.pace.reset_lateness()
             is_deferred = name in deferred or name in starved_names
             if is_deferred and not migration.is_deferred:
                 self._context.environment.log_event("copy_deferred", worker=name)
@@ -283,37 +312,35 @@ class Migrations:
             can_relay = needs_relay and running == {name} and self._has_time_to_relay(migration)
             migration.follower = next(iter(deferred), None) if can_relay else None
 
-    def _are_all_copies_late(self, index: int, copies: list[QueuedCopy]) -> bool:
-        """Return whether the stage's last holder leaves before any copy ends, unless one has all the links.
-
-        The holders can share a bottleneck, such as their zone's uplink. See journal/drain-deadlines.md.
-        """
-        deadlines = [
-            w.member.drain_deadline or math.inf for w in self._fleet.stages[index].get_live_holders()
-        ]
-        time_left_s = max(deadlines, default=math.inf) - self._context.environment.get_unix_time()
-        copy_s = min((self.running[copy.name].progress.estimate.copy_s for copy in copies), default=0.0)
-        needed_s = copy_s + compute_handoff_time(self._context.manifest.state_sizes[index])
-        return copy_s > 0 and needed_s > time_left_s > copy_s / len(copies)
-
     def _has_time_to_relay(self, migration: Migration) -> bool:
         """A follower's reads can delay a copy by a sixth. Its rate is known after `TIMEOUTS.demotion_s`."""
         copy_s = migration.exclusive_s + migration.progress.estimate.copy_s
         return migration.exclusive_s < TIMEOUTS.demotion_s or copy_s < MAX_RELAYED_COPY_S
 
-    def _can_progress(self, worker: WorkerState) -> bool:
+    def _needs_source(self, worker: WorkerState) -> bool:
+        """A slow replay cannot be deferred, so it takes no place in the queue."""
+        migration = self.running[worker.member.name]
         is_behind = worker.version < self._state.head
-        is_stalled = self.running[worker.member.name].is_stalled
-        return worker.is_live and is_behind and not (is_stalled or _has_disk_error(worker))
+        is_slow_replay = migration.is_slow and not migration.progress.estimate.copy_s
+        has_problem = migration.is_stalled or is_slow_replay or _has_disk_error(worker)
+        return worker.is_live and is_behind and not has_problem
 
-    def _describe_copy(self, worker: WorkerState, holders: list[WorkerState]) -> QueuedCopy:
+    def _can_pass_state_on(self, migration: Migration, deadline: float | None, handoff_s: float) -> bool:
+        """Return whether the learner can end its copy, and serve a whole one, before its own `deadline`."""
+        estimate, remaining_bytes = migration.progress.estimate, self._get_remaining_bytes(migration)
+        whole_copy_s = estimate.copy_s * self._get_state_bytes(migration) / max(1, remaining_bytes)
+        end_time = self._context.environment.get_unix_time() + estimate.work_s + whole_copy_s + handoff_s
+        return deadline is None or end_time < deadline
+
+    def _describe_copy(self, worker: WorkerState, holders: list[WorkerState], handoff_s: float) -> QueuedCopy:
         member, migration = worker.member, self.running[worker.member.name]
         return QueuedCopy(
             name=member.name,
             remaining_bytes=self._get_remaining_bytes(migration),
-            slow_copy_s=migration.progress.estimate.copy_s if migration.is_slow else 0.0,
+            slow_copy_s=migration.progress.estimate.work_s if migration.is_slow else 0.0,
             is_on_source_host=all(worker.host == holder.host for holder in holders),
             is_deferred=migration.is_deferred,
+            is_leaving_early=not self._can_pass_state_on(migration, member.drain_deadline, handoff_s),
             is_draining=member.drain is not None,
             has_started=bool(migration.progress.chunk_bytes) or worker.version != NO_VERSION,
             is_overdue=member.name in self.failures or migration.idle_s > URGENT_PROGRESS_TIMEOUT_S,
@@ -321,8 +348,12 @@ class Migrations:
         )
 
     def _get_remaining_bytes(self, migration: Migration) -> int:
-        is_heard = migration.progress is not _NO_PROGRESS
-        return migration.progress.remaining_bytes if is_heard else self._get_state_bytes(migration)
+        return self._get_progress(migration).remaining_bytes
+
+    def _get_progress(self, migration: Migration) -> CopyProgress:
+        if migration.progress is _NO_PROGRESS:
+            return replace(_NO_PROGRESS, remaining_bytes=self._get_state_bytes(migration))
+        return migration.progress
 
     def _end_migration(self, migration: Migration, member: Member) -> None:
         if migration.is_reported:

@@ -29,9 +29,21 @@ class Reruns:
             members = [w for w in stage.holders + stage.learners if w.is_live and _may_have_state(w, index)]
             self._update_stage(index, members)
         first_step = min(self._missing_steps.values(), default=0)
+        if first_step and not all(map(self._can_run_steps, range(len(self._fleet.stages)))):
+            first_step = 0  # The other stages would discard the head, and wait for this one's streams.
         if first_step != self.first_step:
             self._context.environment.log_event("rerun_step_changed", step=first_step)
         self.first_step = first_step
+
+    def _can_run_steps(self, index: int) -> bool:
+        """A short silence does not end a running rerun, whose start costs each holder a reload."""
+        stage, now = self._fleet.stages[index], self._context.get_time()
+        return any(
+            (w.is_live or (self.first_step > 0 and w.liveness.get_silent_s(now) < TIMEOUTS.demotion_s))
+            and _may_have_state(w, index)
+            and not (w.report and w.report.progress and w.report.progress.is_state_obsolete)
+            for w in stage.holders + stage.learners
+        )
 
     def _update_stage(self, index: int, members: list[WorkerState]) -> None:
         step = max((worker.version for worker in members), default=self._state.head) + 1

@@ -20,6 +20,7 @@ from livestage.coordinator.leader.deadlines import (
     should_hold_head,
 )
 from livestage.coordinator.leader.fleet import Fleet, StageWorkers, WorkerState, count_hosts
+from livestage.coordinator.leader.learner_pace import find_stage_deadlines
 from livestage.coordinator.leader.migrations import Migrations
 from livestage.coordinator.leader.step_clock import StepClock
 from livestage.protocol.catch_up import CatchUpEstimate
@@ -149,13 +150,23 @@ class Throttle:
             return 0.0
         step_time_s = self._step_time_s or 0.0
         overlap_s = max(0.0, (self._clock.step_latency_s or 0.0) - step_time_s)
-        if not staying and should_hold_head(estimates, step_time_s, times_left_s[-1], handoff_s + overlap_s):
-            return self._context.get_time() + times_left_s[-1] - self._clock.last_commit_time
+        loss_s = max(
+            times_left_s[-1], find_stage_deadlines(stage, self._context.environment.get_unix_time()).loss_s
+        )
+        can_hold = not (staying or self._is_trial_pending(stage, loss_s))
+        if can_hold and should_hold_head(estimates, step_time_s, loss_s, handoff_s + overlap_s):
+            return self._context.get_time() + loss_s - self._clock.last_commit_time
         quorum_left_s = times_left_s[-missing_count:][0]
         if staying and quorum_left_s > RAMP_DURATION_S:
             return 0.0
         delays_s = (compute_planned_delay(item, step_time_s, quorum_left_s - handoff_s) for item in estimates)
         return sorted(delays_s)[:missing_count][-1]
+
+    def _is_trial_pending(self, stage: StageWorkers, loss_s: float) -> bool:
+        """Return whether no learner would keep the stage, and there is time to find a faster server first."""
+        copies = [self._migrations.running[w.member.name] for w in stage.learners if self._is_catching_up(w)]
+        are_all_late = all(copy.progress.estimate.work_s > loss_s for copy in copies)
+        return loss_s > RAMP_DURATION_S and are_all_late and not all(copy.is_slow for copy in copies)
 
     def _find_gradual_delay(self, stage: StageWorkers) -> float:
         if not (estimates := self._list_estimates(stage)):
@@ -206,7 +217,7 @@ class Throttle:
 
     def _is_catching_up(self, worker: WorkerState) -> bool:
         copy = self._migrations.running[worker.member.name]  # A deferred one has measured no rate.
-        return worker.is_live and worker.member.drain is None and copy.is_converging and not copy.is_deferred
+        return worker.is_live and copy.is_converging and not copy.is_deferred
 
 
 def _has_replaced_leaver(stage: StageWorkers) -> bool:

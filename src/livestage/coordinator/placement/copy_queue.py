@@ -19,6 +19,8 @@ class QueuedCopy(NamedTuple):
     is_on_source_host: bool
     """Such a copy completes no quorum."""
     is_deferred: bool
+    is_leaving_early: bool
+    """Its own deadline leaves no time to serve a copy to a successor."""
     is_draining: bool
     has_started: bool
     is_overdue: bool
@@ -27,7 +29,10 @@ class QueuedCopy(NamedTuple):
 
 
 def find_deferred_copies(copies: Sequence[QueuedCopy], source_count: int) -> list[str]:
-    """A slow copy waits while another learner's rate is measured, since either link can be the limit."""
+    """A slow copy waits while another learner's rate is measured, since either link can be the limit.
+
+    With several sources, a slow copy continues until another has overtaken it, since none may be faster.
+    """
     min_bytes = min((copy.remaining_bytes for copy in copies), default=0)
     queue = sorted(
         copies,
@@ -36,10 +41,14 @@ def find_deferred_copies(copies: Sequence[QueuedCopy], source_count: int) -> lis
             copy.is_on_source_host,
             copy.is_overdue and not copy.has_started,
             copy.is_deferred,
-            copy.is_draining,
+            copy.is_leaving_early,
             copy.remaining_bytes,
+            copy.is_draining,
             -copy.link_mbps,
         ),
     )
     is_measuring = all(copy.has_started for copy in queue[:source_count])  # Another may never start.
-    return [copy.name for copy in queue[source_count:] if is_measuring or not copy.slow_copy_s]
+    leading = (copy for copy in queue if copy.slow_copy_s and copy.remaining_bytes == min_bytes)
+    fallback = next(leading, None) if source_count > 1 else None
+    waiting = (copy for copy in queue[source_count:] if copy is not fallback)
+    return [copy.name for copy in waiting if is_measuring or not copy.slow_copy_s]

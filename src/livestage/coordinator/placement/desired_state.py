@@ -118,8 +118,11 @@ class StagePlan:
         elif len(self.sources) == 1 and roster.is_sharded:
             limit = QUORUM_SIZE  # The second learner copies from the first.
         # A learner without a chunk costs its source nothing, so it counts half.
-        lagging_count = sum(1 if server.written_bytes else 0.5 for server in self.lagging)
-        return limit - copy_count - max(0, int(lagging_count) - MAX_LAGGING_LEARNERS)
+        weights = {server: 1 if server.written_bytes else 0.5 for server in self.lagging}
+        waiting = [server for server in self.lagging if server.is_slow and server.is_deferred]
+        if waiting and len(self.sources) >= QUORUM_SIZE and list_spares(roster):
+            weights |= dict.fromkeys(waiting, 0.25)  # No commit waits for the trial of a further spare.
+        return limit - copy_count - max(0, int(sum(weights.values())) - MAX_LAGGING_LEARNERS)
 
 
 def find_replacement_delays(roster: Roster, stage: StageServers) -> dict[str, float]:

@@ -8,6 +8,7 @@ later step again. A worker that stops being a holder keeps bounding the floor un
 import math
 from dataclasses import dataclass
 
+from livestage.coordinator.placement.retirement import extends_quorum
 from livestage.coordinator.placement.roster import Roster, Server, StageServers, count_hosts
 from livestage.protocol.messages import NO_VERSION, Role
 from livestage.protocol.quorum import QUORUM_SIZE
@@ -37,7 +38,8 @@ def is_ready(learner: Server, stage: StageServers, roster: Roster, limits: Versi
     # Without a live holder, only the head itself shows that the stage is not lost.
     if learner.version < (limits.recent_version if stage.get_live_holders() else roster.head):
         return False
-    is_replacement = learner.member.drain is None and learner.has_reached_neighbors
+    is_needed = learner.member.drain is None or extends_quorum(learner, roster)
+    is_replacement = is_needed and learner.has_reached_neighbors
     is_replacement &= not (learner.is_starved or _should_copy_again(learner, roster, limits))
     return learner.is_live and (is_replacement or stage.is_short_of_holders())
 

@@ -28,6 +28,8 @@ def retire_leavers(roster: Roster, is_step_running: bool = False) -> None:
     for server in sorted(leavers, key=lambda s: (s.is_live, s.member.drain_deadline or 0.0)):
         stage = roster.get_stage(server)
         if server.member.role is Role.LEARNER:
+            if extends_quorum(server, roster):
+                continue
             if not roster.has_state_to_keep(stage) or not stage.is_short_of_holders():
                 roster.retire_member(server, "member_retiring")
             elif stage.get_live_holders() and not (_may_have_state(server) or _can_finish_copy(server)):
@@ -37,6 +39,18 @@ def retire_leavers(roster: Roster, is_step_running: bool = False) -> None:
         ):
             _transfer_replica_index(server, roster)
             roster.retire_member(server, "member_retiring")
+
+
+def extends_quorum(learner: Server, roster: Roster) -> bool:
+    """Return whether a draining learner can be a holder after its stage would have lost its quorum."""
+    stage = roster.get_stage(learner)
+    if not (roster.has_state_to_keep(stage) and stage.get_live_holders()):
+        return False
+    is_usable = learner.is_live or learner.member.last_version != NO_VERSION or learner.written_bytes > 0
+    end_s = roster.get_time_left(learner) - TIMEOUTS.silence_s
+    lasting = [holder for holder in stage.get_live_holders() if roster.get_time_left(holder) >= end_s]
+    is_needed = count_hosts(lasting) < QUORUM_SIZE and learner.host not in {s.host for s in lasting}
+    return is_usable and is_needed and end_s > 0 and learner.member.drain is not DrainKind.QUARANTINE
 
 
 def finish_retirements(roster: Roster) -> None:
