@@ -7,7 +7,7 @@ from zoneinfo import ZoneInfo
 import numpy as np
 import pytest
 
-from livestage.feed.schema import Schema
+from livestage.feed.schema import Role, Schema
 from livestage.forecasting.covariates import compute_covariates
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.forecast import iterate_forecasts
@@ -90,3 +90,24 @@ def test_days_of_utc_stay_so_in_a_stated_zone(tmp_path):
     times = [f"{datetime(2026, 10, 20) - timedelta(index)}Z" for index in range(400)]
     local_times = list_local_times(load_local_series(tmp_path, times, "Europe/Rome"), "UTC")
     assert {time.hour for time in local_times} == {0}
+
+
+@pytest.mark.parametrize(("role", "rate"), [(Role.COUNTER, 1e8), (Role.COUNTER32, 1e5)])
+@pytest.mark.parametrize("period_s", [600, 900, 3600])
+def test_counter_keeps_its_increases_after_the_poll_period_rises(role, rate, period_s):
+    durations = np.repeat([300.0, period_s], [1000, 200])
+    times, totals = (
+        START_TIME + np.cumsum(durations),
+        np.cumsum(durations * np.repeat([1, 3], [1000, 200]) * rate),
+    )
+    totals = totals % 2**32 if role is Role.COUNTER32 else totals
+    series = build_series("a", create_grid("a", times, SECONDS), totals, role)
+    assert series.values[-190:] == pytest.approx(3 * 300 * rate) and series.axis.last_time == times[-1]
+
+
+def test_polls_that_a_stated_interval_averages_are_no_collisions(tmp_path):
+    values = np.append(np.zeros(1440), np.random.default_rng(0).normal(1000, 100, 120).round(1))
+    lines = [f"{START_TIME + 300 * index},{value}\n" for index, value in enumerate(values)]
+    (path := tmp_path / "a.csv").write_text("".join(["time,load\n", *lines]))
+    (series,) = load_series(path, Schema(interval=900))
+    assert series.values == pytest.approx(values.reshape(-1, 3).mean(axis=1))

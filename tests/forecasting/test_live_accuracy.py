@@ -58,9 +58,10 @@ class Fleet(FleetForecaster):
 
 @pytest.fixture
 def start_tracker(tmp_path):
-    def start(slot_count, **options):
+    def start(slot_count, interval_s=None, **options):
         (fleet := Fleet(tmp_path / "load.csv", **options)).append_values(slot_count)
-        series = stack.enter_context(follow_source(fleet.path, Schema(), fleet.options, retains_season=True))
+        schema = Schema(interval=interval_s)
+        series = stack.enter_context(follow_source(fleet.path, schema, fleet.options, retains_season=True))
         series._source.poll_interval_s = 0.01
         tracker = AccuracyTracker(fleet, series, "live")
         assert tracker.score_new_values() is None
@@ -218,3 +219,13 @@ def test_value_that_can_still_be_corrected_is_scored_once_another_follows(start_
     assert score_values(1) is None
     result = score_values(1)
     assert result.row_count == 1 and result.metrics["mae"] < 10
+
+
+def test_slot_of_several_polls_is_scored_once_it_is_complete(start_tracker):
+    _, score_values = start_tracker(2001, interval_s=3 * 3600, horizon=4)
+    first_result = next(filter(None, (score_values(1) for _ in range(7))))
+    # Slots start with the polls 2, 5, 8 and so on. The poll 2000 has begun the last slot of the history.
+    means = compute_values(np.arange(2000 - 21, 2006)).reshape(-1, 3).mean(axis=1)
+    history = np.append(means[:-2], compute_values(2000))
+    expected = abs(means[-1] - history[-1]) / np.abs(history - history.mean()).mean()
+    assert first_result.metrics["last_value_mae"] == pytest.approx(expected)

@@ -31,7 +31,14 @@ def compute_slot_increases(
         is_repeated = _mark_repeated_slots(times, values, starts, interval)
         increases[is_repeated[1:] | is_repeated[:-1]] = np.nan
     # Missed polls can hide a reset or a wrap, and look like the hour that local time skips.
-    increases[durations > MAX_REGULAR_INTERVAL_RATIO * interval] = np.nan
+    is_missed = durations > MAX_REGULAR_INTERVAL_RATIO * interval
+    if np.count_nonzero(is_missed) >= NEIGHBOR_COUNT:
+        is_period = _mark_steady_durations(durations)
+        if can_wrap:
+            highest_rate = np.nanmax((increases / durations)[~is_missed], initial=0)
+            is_period &= MAX_WRAP_RATE_RATIO * highest_rate * durations < MODULUS
+        is_missed &= ~is_period
+    increases[is_missed] = np.nan
     return np.asarray(increases * (interval / durations))
 
 
@@ -78,6 +85,13 @@ def compute_wrapping_increase(times: FloatArray, values: FloatArray) -> float | 
 
 def mark_failed_polls(values: FloatArray) -> NDArray[np.bool_]:
     return np.asarray((values == FAILED_POLLS[0]) | (values == FAILED_POLLS[1]) | (values == FAILED_POLLS[2]))
+
+
+def _mark_steady_durations(durations: FloatArray) -> NDArray[np.bool_]:
+    """Mark the runs of `NEIGHBOR_COUNT` similar durations, which show a poll period and no missed polls."""
+    windows = np.lib.stride_tricks.sliding_window_view(durations, NEIGHBOR_COUNT)
+    is_steady = windows.max(axis=1) < MAX_REGULAR_INTERVAL_RATIO * windows.min(axis=1)
+    return np.asarray(np.convolve(is_steady, np.ones(NEIGHBOR_COUNT)) > 0)
 
 
 def _add_wraps_within_slots(

@@ -240,10 +240,8 @@ class SeriesDataset:
         """Return the median interval of a sample of the series, and at least the stated one."""
         indices, intervals_s = self.trainable_indices, []
         for series_index in indices[:: max(1, len(indices) // MAX_SAMPLE_COUNT)]:
-            times, scale = self._scale_times(self._get_sample(series_index).times, is_counter=False)
-            if scale is not None:
-                name = self.index.get_key(series_index).get_name()
-                intervals_s.append(create_grid(name, times, scale).interval * scale.unit_s)
+            if (grid := self._create_poll_grid(series_index)).scale is not None:
+                intervals_s.append(grid.interval * grid.scale.unit_s)
         return max(float(np.median(intervals_s or [0])), self.schema.interval or 0)
 
     def add_gaps(self, rows: Rows) -> None:
@@ -382,8 +380,6 @@ class SeriesDataset:
             return unused
         if (role := self.roles.get_checked_role(series_index, self.schema)) is None:
             return unused
-        if role in COUNTER_ROLES and self._time_table.scale is not None:
-            grid = self._create_grid(series_index, is_counter=True)
         _, values, labels = self.store.get_observations(series_index)
         is_used = np.ones(len(values), np.bool_)
         if self.omits_undecided_rows and self._has_slot_check(labels):
@@ -392,11 +388,13 @@ class SeriesDataset:
                 self._notices.report_once(f"series {name}: {message}", message)
             if not is_used.any():
                 return unused
+        is_counter = role in COUNTER_ROLES
+        if self.schema.interval or (is_counter and self._time_table.scale is not None):
+            grid = self._create_grid(series_index, is_counter)
         indices = np.flatnonzero(is_used)
         is_superseded = self.store.mark_superseded(series_index)[indices]
         if self.schema.duplicates == "limit" and is_superseded.any():
             # A counter uses a slot's first poll, and needs the others to find the hour that a clock repeats.
-            is_counter = role in COUNTER_ROLES
             indices = indices[
                 np.lexsort((is_superseded, grid.times[indices])) if is_counter else ~is_superseded
             ]
@@ -413,6 +411,14 @@ class SeriesDataset:
         if self._time_table.scale is not None and is_counter:  # It also rises during the table's gaps.
             return self._time_table.convert_indices(times), SECONDS
         return times, self._time_table.scale
+
+    def _create_poll_grid(self, series_index: int) -> Grid:
+        """Ignore a stated `interval`. The polls that it averages differ, and are no collisions."""
+        times = self._get_sample(series_index).times
+        times, scale = (
+            scale_unix_times(times, self._zone) if self._has_dates(times) else (times, self._time_table.scale)
+        )
+        return create_grid(self.index.get_key(series_index).get_name(), times, scale)
 
     def _create_grid(self, series_index: int, is_counter: bool = False) -> Grid:
         times, scale = self._scale_times(self._get_sample(series_index).times, is_counter)
@@ -442,8 +448,10 @@ class SeriesDataset:
         return None
 
     def _create_checked_grid(self, series_index: int) -> Grid | None:
-        """Return `None` for a series that is not used. Raises `SchemaError` if most of its metric collide."""
-        if (error := self._find_collision(series_index, grid := self._create_grid(series_index))) is None:
+        """Return the poll grid, or `None` if it is not used. Raises `SchemaError` if most series collide."""
+        if (
+            error := self._find_collision(series_index, grid := self._create_poll_grid(series_index))
+        ) is None:
             return grid
         key = self.index.get_key(series_index)
         if (role_key := get_role_key(key)) not in self._checked_keys:
@@ -468,7 +476,9 @@ class SeriesDataset:
             stride = max(1, len(short) // MAX_CACHED_SERIES)
             keys = map(self.index.get_key, short[::stride].tolist())
             short_count = stride * sum(get_role_key(key) == role_key for key in keys)
-        share = np.mean([self._find_collision(item, self._create_grid(item)) is not None for item in sample])
+        share = np.mean(
+            [self._find_collision(item, self._create_poll_grid(item)) is not None for item in sample]
+        )
         member_count = len(self.roles.members[role_key])
         return bool(2 * share * member_count > member_count + short_count)
 

@@ -96,7 +96,7 @@ class AccuracyTracker:
             seen_values = series.values[series.times == state.seen_time]
             state.is_provisional |= not np.allclose(seen_values, state.seen_value, rtol=1e-3, atol=0)
             is_new = series.times > state.seen_time
-            is_new[-1] &= not state.is_provisional
+            is_new[-1] &= not (state.is_provisional or series.is_averaged)
             times, values = series.times[is_new], series.values[is_new]
             is_scored = np.zeros(len(times), np.bool_)
             for item in state.pending if len(times) else ():

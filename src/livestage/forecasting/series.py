@@ -76,6 +76,8 @@ class Series:
     """The columns of the same id that are known in advance."""
     first_known: Mapping[str, KnownColumn] = field(default_factory=dict)
     """If the source has revisions of `known`, the values that were read first."""
+    is_averaged: bool = False
+    """Whether its recent slots are means of several polls, so that the last slot can still change."""
 
     @property
     def slot_count(self) -> int:
@@ -166,7 +168,10 @@ def build_series(name: str, grid: Grid, values: FloatArray, role: Role = Role.GA
     starts = np.flatnonzero(np.diff(offsets, prepend=-1))
     slots, slot_times = offsets[starts].astype(np.int64), slot_times[starts]
     last_time, trailing_slot_count = slot_times[-1], 0
+    recent = slice(starts[-MIN_CONFLICT_COUNT:][0], None)
+    is_averaged = bool(((np.diff(offsets[recent]) == 0) & (np.diff(times[recent]) > 0)).any())
     if role in COUNTER_ROLES:
+        is_averaged = False
         increases = counters.compute_slot_increases(times, values, starts, interval, role is Role.COUNTER32)
         known = np.flatnonzero(~np.isnan(increases)) + 1
         if len(known):
@@ -175,7 +180,8 @@ def build_series(name: str, grid: Grid, values: FloatArray, role: Role = Role.GA
     elif len(starts) < len(values):
         values = np.add.reduceat(values, starts) / np.diff(starts, append=len(values))
     axis = TimeAxis(float(last_time), interval, scale, trailing_slot_count)
-    return Series(name, slots, values, interval * scale.unit_s if scale else None, axis, slot_times)
+    interval_s = interval * scale.unit_s if scale else None
+    return Series(name, slots, values, interval_s, axis, slot_times, is_averaged=is_averaged)
 
 
 @functools.lru_cache(MAX_CACHED_GRIDS)
