@@ -8,5 +8,5 @@
 - **Fix:** a record is invalid only if its names are unusable, or if the forecaster's record has nothing like a time. Any other error stops the feed. `Load` is the
   column `load`, as in CSV. A key resets only the layouts that it changes, and a layout without formats is proposed again when its header returns. The file of
   rejected rows has the record's text, and tells partitions and files apart.
-- **Test:** `test_question_about_the_time_column_stops_the_feed` in `tests/feed/test_source_rules.py`.
+- **Test:** `test_second_time_column_skips_no_row` in `tests/feed/test_source_rules.py`.
 - **Cost:** none.

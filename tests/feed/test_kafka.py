@@ -3,6 +3,7 @@
 import json
 import socket
 import threading
+from datetime import datetime, timedelta
 
 import pytest
 
@@ -13,10 +14,11 @@ from livestage.feed.records import kafka
 from livestage.feed.schema import Role, Schema
 from livestage.feed.source import SourceChangedError, iterate_all_rows
 from livestage.forecasting.dataset import load_series
+from livestage.forecasting.proposal import propose_series
 from livestage.protocol.errors import InvalidInputError
 from livestage.testbed.ports import reserve_port
 from tests.commands import read_json
-from tests.feed.receivers import JOB, CrashError, FakeCluster, feed_source
+from tests.feed.receivers import JOB, CrashError, FakeCluster, ValueModel, create_test_batcher, feed_source
 from tests.feed.servers import (
     Broker,
     CallbackNotices,
@@ -282,6 +284,67 @@ def test_records_with_renamed_fields_are_not_skipped(broker, tmp_path, names):
     feed_url(broker.url, cluster, tmp_path, job=JOB)
     assert len(cluster.batches) == batch_count + 25
     assert (tmp_path / "test.rejected.csv").read_text().endswith('"{""other"":1}"\n')
+
+
+def format_day_records(indices, **fields):
+    times = (datetime(2024, 6, 25) + timedelta(hours=6 * index) for index in indices)
+    return [{"start": f"{t:%d/%m/%Y %H:%M}", "load": t.day, **fields} for t in times]
+
+
+@pytest.mark.parametrize("job", [None, JOB])
+def test_record_with_a_further_field_has_the_earlier_date_order(broker, tmp_path, monkeypatch, job):
+    monkeypatch.setattr(
+        ValueModel, "build_batch", lambda _, frame: {"value": frame["start"].dt.month.to_numpy()}
+    )
+    broker.send_records(format_day_records(range(36)))
+    feed_url(broker.url, cluster := FakeCluster(), tmp_path, job=job)
+    batch_count = len(cluster.batches)
+    broker.send_records(format_day_records([36], retries=None) + format_day_records(range(37, 40)))
+    feed_url(broker.url, cluster, tmp_path, job=job)
+    assert len(cluster.batches) == batch_count + 1
+    assert job or cluster.list_values()[-4:] == [7] * 4
+
+
+def test_question_about_renamed_times_stops_the_feed(broker, tmp_path):
+    times = [str(datetime(2024, 6, 14) + timedelta(hours=index)) for index in range(81)]
+    broker.send_records({"time": times[i], "load": i % 7} for i in range(40))
+    feed_url(broker.url, FakeCluster(), tmp_path, job=JOB, on_invalid="skip")
+    broker.send_records(
+        {"period_start": times[i], "period_end": times[i + 1], "load": i % 7} for i in range(40, 80)
+    )
+    with pytest.raises(InvalidInputError, match=r"partition 0, offset 40.*time_column"):
+        feed_url(broker.url, FakeCluster(), tmp_path, job=JOB)
+
+
+def test_training_and_validation_divide_each_partition(broker):
+    def list_values():
+        batcher, location = create_test_batcher(), parse_location(broker.url)
+        parts = batcher.load_rows(open_source(location, Schema(), Notices()), 0.8)
+        return [
+            [v - 1000 for r in p.select_rows(0, p.row_count) for v in r.table["value"].to_pylist()]
+            for p in parts
+        ]
+
+    for partition in (2, 0, 1):
+        broker.send_rows(100 * partition, 100 * partition + 5, partition)
+    assert list_values() == [[0, 1, 2, 3, 100, 101, 102, 103, 200, 201, 202, 203], [4, 104, 204]]
+    broker.send_rows(205, 210, 2)
+    assert list_values()[1] == [4, 104, 208, 209]
+
+
+def test_fixed_windows_do_not_depend_on_the_order_of_partitions():
+    batches = []
+    for partitions in ((0, 1), (1, 0)):
+        broker = Broker()
+        for cell, partition in enumerate(partitions):
+            records = [
+                {"time": 1_700_000_000 + 300 * i, "cell": f"c{cell}", "load": i % (5 + cell)}
+                for i in range(50)
+            ]
+            broker.send_records(records, partition)
+        source = open_source(parse_location(broker.url), Schema(), Notices(), propose_series)
+        batches.append(create_test_batcher(JOB).load_fixed_batches(source, 1.0)(1))
+    assert batches[0] == batches[1]
 
 
 def test_series_may_span_partitions(broker):

@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 from livestage.cli import feed, feed_restart
 from livestage.client.errors import UnavailableError
 from livestage.compute.sources import MODEL_CODE_PROBE, compute_code_digest, describe_library
-from livestage.protocol.batches import encode_batch
+from livestage.protocol.batches import decode_batch, encode_batch
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import LegacyRevision
 from tests.feed.receivers import HEADER, JOB, FakeCluster, ValueModel, format_rows
@@ -22,8 +22,11 @@ from tests.feed.receivers import HEADER, JOB, FakeCluster, ValueModel, format_ro
 class OffsetModel(ValueModel):
     source_modules = (__name__,)
 
-    def __init__(self, offset=0):
-        self._offset = offset
+    def __init__(self, offset=0, batch_rows=4):
+        self._offset, self._batch_rows = offset, batch_rows
+
+    def create_example_batch(self):
+        return {"value": np.zeros(self._batch_rows, np.int64)}
 
     def build_batch(self, rows):
         return {"value": rows["value"].to_numpy("int64") + self._offset}
@@ -104,6 +107,26 @@ def test_running_feed_applies_an_update_of_log_scale(spool, run_feed, options):
         == linear.list_tensors()[:2] + logarithmic.list_tensors()[2:]
         != linear.list_tensors()
     )
+
+
+@pytest.mark.parametrize(
+    ("options", "sizes"),
+    [([], [4, 4, 2, 2, 2, 2]), (["--steps", "4"], [4, 4, 2, 2]), (["--rows-per-batch", "4"], [4] * 4)],
+)
+def test_running_feed_applies_an_update_of_the_batch_size(run_feed, options, sizes):
+    """The batch that finds the update has its rows already."""
+    client = FakeClient(job := create_offset_job(0))
+    client.actions[1] = lambda: client.update_job(msgspec.structs.replace(job, options={"batch_rows": 2}))
+    run_feed(client, *options)
+    assert [len(decode_batch(batch)["value"]) for batch in client.batches] == sizes
+    assert client.list_values() == list(range(1000, 1000 + sum(sizes)))
+
+
+def test_fixed_batches_continue_in_the_next_cycle(run_feed):
+    client = FakeClient(create_offset_job(0))
+    for step_count in (2, 5):
+        run_feed(client, "--steps", str(step_count), "--rows-per-batch", "10")
+    assert client.list_values() == [1000 + index % 16 for index in range(50)]
 
 
 @pytest.mark.parametrize("offset", [0, 500])

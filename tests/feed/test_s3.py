@@ -60,6 +60,18 @@ def test_objects_are_fed_once_through_crashes(url, tmp_path, suffix):
     assert sorted(cluster.list_values()) == list(range(1000, 1040))
 
 
+def test_prefix_whose_objects_were_deleted_is_an_empty_directory(url, tmp_path):
+    put_rows(f"{url}/a.csv", 0, 8)
+    feed_url(url, cluster := FakeCluster(), tmp_path)
+    bucket_source.create_file_system().delete_dir(url.removeprefix("s3://"))
+    feed_url(url, cluster, tmp_path)
+    put_rows(f"{url}/a.csv", 8, 12)
+    feed_url(url, cluster, tmp_path)
+    assert cluster.list_values() == list(range(1000, 1012))
+    with pytest.raises(InvalidInputError, match="does not exist"):
+        feed_url("s3://absent/prefix", cluster, tmp_path)
+
+
 def test_overwritten_object_is_refused(url, tmp_path):
     put_rows(url := f"{url}/a.csv", 0, 8)
     feed_url(url, cluster := FakeCluster(), tmp_path)

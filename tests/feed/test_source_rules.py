@@ -97,6 +97,11 @@ def test_invalid_value_is_one_invalid_row(driver):
     check_one_invalid_row(driver, {"time": START_TIME + 300, "value": math.inf}, "column 'value'")
 
 
+@for_sources(ALL)
+def test_gap_that_the_model_refuses_is_one_invalid_row(driver):
+    check_one_invalid_row(driver, {"time": START_TIME + 300, "value": math.nan}, r"It refuses .*, line \d+")
+
+
 @for_sources(ALL, "parquet", "prometheus")
 def test_malformed_record_is_one_invalid_row(driver):
     """A writer was killed within a line. Parquet and Prometheus have no lines."""
@@ -139,7 +144,7 @@ def test_question_about_a_new_column_stops_the_feed(driver):
 
 
 @for_sources(ALL, "pipe", "prometheus")
-def test_question_about_the_time_column_stops_the_feed(driver):
+def test_second_time_column_skips_no_row(driver):
     """A sample of Prometheus has one time."""
 
     def create_periods(indices, *names):
@@ -150,9 +155,12 @@ def test_question_about_the_time_column_stops_the_feed(driver):
     driver.run_feed(job=JOB, on_invalid="skip")
     batch_count = len(driver.cluster.batches)
     driver.append_records(create_periods(range(40, 100), "period_start", "period_end"))
-    with pytest.raises(InvalidInputError, match="time_column"):
+    if isinstance(driver, drivers.FileDriver):
+        with pytest.raises(InvalidInputError, match="time_column"):
+            driver.run_feed(job=JOB)
+        driver.run_feed(job=JOB, time_column="period_start")
+    else:  # A record has the time column of the layout that it extends.
         driver.run_feed(job=JOB)
-    driver.run_feed(job=JOB, time_column="period_start")
     assert len(driver.cluster.batches) == batch_count + 60
 
 

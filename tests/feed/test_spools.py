@@ -2,12 +2,14 @@
 
 import errno
 import os
+import random
 import shutil
 
 import pytest
 
 from livestage.protocol.errors import InvalidInputError
-from tests.feed.receivers import JOB, append_text, feed_source
+from tests.feed.receivers import HEADER, JOB, FakeCluster, append_text, feed_source
+from tests.feed.servers import feed_through_crashes
 from tests.feed.source_drivers import create_records, encode_file
 from tests.feed.trials import compress_file
 
@@ -28,6 +30,13 @@ def test_empty_spool_keeps_its_format(trial, evidence, suffix, other_suffix):
     (trial.spool / f"b{suffix}").write_bytes(encode_file(create_records(4, 8), suffix))
     trial.run_feed(**{"missing": ("none",)} if evidence == "changed_key" else {})
     assert trial.list_indices() == list(range(8))
+
+
+def test_unfinished_csv_part_is_not_fed(trial):
+    (trial.spool / "_temporary").mkdir()
+    trial.write_rows("a.csv", 0, 4)
+    trial.write_rows("_temporary/b.csv", 4, 8)
+    assert "_temporary/b.csv" in trial.run_feed()[0] and trial.list_indices() == list(range(4))
 
 
 def format_wide_rows(start, stop):
@@ -123,3 +132,29 @@ def test_lost_state_file_is_reported_with_what_it_loses(trial):
     path.unlink()
     trial.state_path.unlink()
     assert any("read and not submitted are lost" in notice for notice in trial.run_feed())
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_rows_that_the_model_refuses_are_skipped_through_crashes_and_deletions(trial, seed):
+    generator, expected = random.Random(seed), []
+    trial.cluster = FakeCluster(0.2, seed)
+    for start in range(0, 60, 10):
+        cells = {
+            i: 1000 + i if i % 10 == 3 or generator.random() < 0.6 else "" for i in range(start, start + 10)
+        }
+        expected += filter(None, cells.values())
+        path = trial.spool / f"{start}.csv"
+        for count in (5, 10):
+            path.write_text(HEADER + "".join(f"{i},{cells[i]}\n" for i in range(start, start + count)))
+            feed_through_crashes(
+                trial.spool, trial.cluster, trial.state_path.parent, on_invalid="skip", rows_per_batch=8
+            )
+        path.unlink()
+    feed_through_crashes(trial.spool, trial.cluster, trial.state_path.parent, rows_per_batch=1)
+    assert trial.cluster.list_values() == expected
+
+
+def test_model_that_refuses_every_row_skips_none(trial):
+    (trial.spool / "a.csv").write_text("time,load,note\n1,2,\n2,,\n")
+    with pytest.raises(InvalidInputError, match="build_batch raised"):
+        trial.run_feed(on_invalid="skip")

@@ -29,7 +29,7 @@ class Batcher(abc.ABC):
 
     @abc.abstractmethod
     def copy_model(self, other: Self) -> None:
-        """Build the next batches with the model of `other`. The rows and `rows_per_batch` stay."""
+        """Build the next batches with the model and the `rows_per_batch` of `other`. The rows stay."""
 
     @abc.abstractmethod
     def build_validation_batches(

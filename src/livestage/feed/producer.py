@@ -85,7 +85,9 @@ def feed_stream(
         source.is_fed_earlier = migration.is_absent_file
     elif cursor is None and submitter.progress.last_sequence:
         raise SourceChangedError(f"the last batch of producer {submitter.progress.producer!r} has no cursor")
-    stream = create_stream(source, batcher, submitter, state, options.resume)
+    stream = create_stream(
+        source, batcher, submitter, state, options.resume._replace(on_rejected=on_rejected)
+    )
     if options.steps_per_second is not None:
         if not isinstance(stream, SeriesStream) or isinstance(source, PipeSource):
             raise InvalidInputError(

@@ -3,10 +3,12 @@
 import bisect
 import itertools
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
+import pyarrow as pa
 
 from livestage.feed.batcher import Batcher
 from livestage.feed.column_names import normalize_name
@@ -46,6 +48,7 @@ class RowBatcher(Batcher):
 
     def copy_model(self, other: Self) -> None:
         self._model, self._tensor_names, self.may_columns_differ = other._model, other._tensor_names, True
+        self.rows_per_batch = other.rows_per_batch
 
     def check_columns(self, rows: Rows) -> tuple[str, ...]:
         """Return the order of the columns. One batch can span files, so all must agree with the first."""
@@ -97,23 +100,54 @@ class RowBatcher(Batcher):
             return False
         return True
 
+    def iterate_invalid_indices(self, rows: RowList) -> Iterator[int]:
+        """Yield each row that `build_batch` refuses by itself.
+
+        There is none if it refuses the first and the last row even without gaps: the model is then the cause.
+        """
+
+        def bisect_rows(start: int, stop: int) -> Iterator[int]:
+            if self.are_rows_valid(rows.select_rows(start, stop)):
+                return
+            if (middle := (start + stop) // 2) == start:
+                yield start
+            else:
+                yield from itertools.chain(bisect_rows(start, middle), bisect_rows(middle, stop))
+
+        ends = [rows.select_rows(index, index + 1)[0] for index in (0, rows.row_count - 1)]
+        if any(self.are_rows_valid([row]) for row in (*ends, *map(_fill_gaps, ends))):
+            yield from bisect_rows(0, rows.row_count)
+
     def check_row_count(self, source_name: str, row_count: int) -> None:
         if row_count < self.rows_per_batch:
             raise InvalidInputError(
                 f"{source_name} has {row_count} data rows, and --rows-per-batch is {self.rows_per_batch}"
             )
 
-    def load_rows(self, source: Source) -> RowList:
-        for rows in (parts := list(iterate_all_rows(source))):
-            self.check_columns(rows)
-        return RowList(parts)
+    def load_rows(self, source: Source, train_fraction: float) -> tuple[RowList, RowList]:
+        """Return the first `train_fraction` of the rows, and the others.
+
+        Concurrent partitions are sorted and split one by one, so that no arrival order changes a row's side.
+        """
+        groups: dict[str, list[Rows]] = {}
+        for rows in iterate_all_rows(source):
+            groups.setdefault(rows.source_name if source.has_concurrent_partitions else "", []).append(rows)
+        leading, trailing = list[Rows](), list[Rows]()
+        for _, parts in sorted(groups.items()):
+            for rows in parts:
+                self.check_columns(rows)
+            group = RowList(parts)
+            count = int(train_fraction * group.row_count)
+            leading += filter(len, group.select_rows(0, count))
+            trailing += filter(len, group.select_rows(count, group.row_count))
+        return RowList(leading), RowList(trailing)
 
     def build_validation_batches(
         self, source: Source, train_fraction: float, max_count: int | None
     ) -> list[bytes]:
         """The last batch can have fewer rows, if the model's `build_batch` accepts them."""
-        rows, batches = self.load_rows(source), list[bytes]()
-        if not (starts := range(int(train_fraction * rows.row_count), rows.row_count, self.rows_per_batch)):
+        (_, rows), batches = self.load_rows(source, train_fraction), list[bytes]()
+        if not (starts := range(0, rows.row_count, self.rows_per_batch)):
             raise InvalidInputError(f"{source.name} has no data rows")
         for start in starts[:max_count]:
             stop = min(start + self.rows_per_batch, rows.row_count)
@@ -126,3 +160,11 @@ class RowBatcher(Batcher):
                     f"the last {stop - start} rows fill no batch, and are not validated: {error}"
                 )
         return batches
+
+
+def _fill_gaps(rows: Rows) -> Rows:
+    columns = [
+        np.nan_to_num(column.to_numpy(), nan=1) if pa.types.is_floating(column.type) else column
+        for column in rows.table.columns
+    ]
+    return replace(rows, table=pa.table(columns, rows.table.column_names))

@@ -6,13 +6,18 @@ from collections import deque
 
 from msgspec import structs
 
+from livestage.feed.csv_reader.conversion import SKIP_INVALID
 from livestage.feed.cursors import PositionTable, RowsCursor, compute_order_digests, decode_cursor
 from livestage.feed.model_updates import ModelCodeError
-from livestage.feed.row_batcher import RowBatcher
+from livestage.feed.row_batcher import RowBatcher, RowList
+from livestage.feed.rows import RejectedRow
+from livestage.feed.schema import SchemaError
 from livestage.feed.source import Chunk, Position, SourceChangedError
 from livestage.feed.stream import Stream
 from livestage.feed.used_schemas import UsedSchemas
 from livestage.protocol.errors import InvalidInputError
+
+_REFUSAL_CAUSE = "build_batch refuses the row"
 
 
 class RowStream(Stream):
@@ -181,14 +186,23 @@ class RowStream(Stream):
                 if missing_count < len(chunk):
                     self._queue.appendleft((chunk_id, chunk.slice_rows(missing_count)))
                 missing_count -= len(items[-1][1])
-            self._submit_batch(items)
-            self._queued_count -= self.batcher.rows_per_batch
+            if not self._submit_batch(items):
+                continue
+            self._queued_count -= sum(len(chunk) for _, chunk in items)
             next_id = self._queue[0][0] if self._queue else None
             self._state.delete_chunks(chunk_id for chunk_id, _ in items if chunk_id != next_id)
 
-    def _submit_batch(self, items: list[tuple[int, Chunk]]) -> None:
-        chunks = [chunk for _, chunk in items]
-        for chunk in chunks:
+    def _submit_batch(self, items: list[tuple[int, Chunk]]) -> bool:
+        """Return `False` if `items` are in the queue again, without their invalid rows."""
+        chunks = [chunk for _, chunk in items if len(chunk)]
+        parts, prebuilt = [chunk.rows for chunk in chunks], list[bytes]()
+        if self._source.schema.on_invalid == "skip":
+            try:
+                prebuilt.append(self.batcher.build_batch(parts))
+            except InvalidInputError:
+                if self._skip_invalid_rows(items, RowList(parts)):
+                    return False
+        for _, chunk in items:
             end, read = chunk.get_position(), self._read_positions[chunk.partition]
             self._table.set_position(chunk.partition, read if read[:2] == end[:2] else end)
         schemas = self._schemas.pack_schemas()
@@ -199,7 +213,7 @@ class RowStream(Stream):
         attached: list[str] = []
 
         def build_batch() -> bytes:
-            batch = self.batcher.build_batch([chunk.rows for chunk in chunks])
+            batch = prebuilt.pop() if prebuilt else self.batcher.build_batch(parts)
             batch, attached[:] = self._table.attach_positions(batch)
             return batch
 
@@ -215,11 +229,42 @@ class RowStream(Stream):
         except ModelCodeError:
             raise
         except InvalidInputError as error:
+            named = self._name_invalid_row(error, RowList(parts))
             stored = [(chunk_id, chunk.partition) for chunk_id, chunk in itertools.chain(items, self._queue)]
             suspect = {chunk.partition for chunk in chunks}
-            self._reject_rows(error, stored, self._find_invalid_partitions(chunks), suspect)
+            self._reject_rows(named, stored, self._find_invalid_partitions(chunks), suspect)
         for partition in attached:
             del self._table.unlogged[partition]
+        return True
+
+    def _name_invalid_row(self, error: InvalidInputError, rows: RowList) -> InvalidInputError:
+        if (index := next(self.batcher.iterate_invalid_indices(rows), None)) is None:
+            return error
+        (row,) = rows.select_rows(index, index + 1)
+        return SchemaError(f"{error}. It refuses {row.source_name}, line {row.line_numbers[0]}", SKIP_INVALID)
+
+    def _skip_invalid_rows(self, items: list[tuple[int, Chunk]], rows: RowList) -> bool:
+        """Return whether there are any. Each becomes an empty chunk, which has the position after it."""
+        if not (indices := deque(self.batcher.iterate_invalid_indices(rows))):
+            return False
+        self._queued_count -= len(indices)
+        remaining, rejected, start = [], [], 0
+        for chunk_id, chunk in items:
+            while indices and (index := indices[0] - start) < len(chunk):
+                row, rest = chunk.rows[index : index + 1], chunk.slice_rows(index + 1)
+                text = ",".join(str(column[0]) for column in row.table.columns)
+                rejected.append(RejectedRow(row.source_name, int(row.line_numbers[0]), _REFUSAL_CAUSE, text))
+                remaining += [(chunk_id, chunk.slice_rows(0, index)), (chunk_id, rest.slice_rows(0, 0))]
+                chunk, start = rest, indices.popleft() + 1
+            remaining.append((chunk_id, chunk))
+            start += len(chunk)
+        self._queue.extendleft(reversed(remaining))
+        name, line_number, *_ = rejected[0]
+        message = f"{name}: invalid rows are skipped, the first in line {line_number}: {_REFUSAL_CAUSE}"
+        self._notices.report_once(message, (name, _REFUSAL_CAUSE))
+        if self._options.on_rejected is not None:
+            self._options.on_rejected(rejected)
+        return True
 
     def _find_invalid_partitions(self, chunks: list[Chunk]) -> set[str]:
         """Return those that cause the error of a batch, as far as that can be determined."""

@@ -104,6 +104,8 @@ class Source(Protocol):
     """Of all chunks so far. The source may add keys to it while it reads, and changes none."""
     is_scan_complete: bool
     """At a `None` from `read_chunks`: whether the scan before it could read all rows that existed."""
+    has_concurrent_partitions: bool
+    """Whether the partitions grow side by side and arrive in any order. Each has its own `source_name`."""
 
     def prepare_schema(self) -> None:
         """Complete `schema`. It precedes the other calls, and may wait for the first rows."""

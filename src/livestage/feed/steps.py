@@ -18,25 +18,36 @@ class FixedBatches:
 
     def __init__(self, source: Source, batcher: Batcher, train_fraction: float) -> None:
         self.build_batch: Callable[[int, int, int], bytes]
-        """Takes the sequence number, and the range of rows."""
-        self.row_count = self.rows_per_batch = 0
-        """Both are 0 for windows."""
+        """Takes the sequence number, and the range of rows, which can continue in the next cycle."""
+        self.row_count, self._batcher = 0, batcher
+        """It is 0 for windows."""
         if isinstance(batcher, SeriesBatcher):
             draw_batch = batcher.load_fixed_batches(source, train_fraction)
             self.build_batch = lambda sequence, start, stop: draw_batch(sequence)
             return
         assert isinstance(batcher, RowBatcher)
-        rows = batcher.load_rows(source)
-        batcher.check_row_count(source.name, rows.row_count)
-        self.row_count, self.rows_per_batch = int(train_fraction * rows.row_count), batcher.rows_per_batch
-        if self.row_count < self.rows_per_batch:
+        rows, other_rows = batcher.load_rows(source, train_fraction)
+        batcher.check_row_count(source.name, total_count := rows.row_count + other_rows.row_count)
+        self.row_count = count = rows.row_count
+        if count < batcher.rows_per_batch:
             raise InvalidInputError(
-                f"--train-fraction {train_fraction} of {rows.row_count} rows is less than one batch of "
-                f"{self.rows_per_batch}"
+                f"--train-fraction {train_fraction} of {total_count} rows is less than one batch of "
+                f"{batcher.rows_per_batch}"
             )
-        self.build_batch = lambda _, start, stop: batcher.build_batch(rows.select_rows(start, stop))
+
+        def build_batch(_: int, start: int, stop: int) -> bytes:
+            cycles = (rows.select_rows(max(0, start - i), stop - i) for i in range(0, stop, count))
+            return batcher.build_batch([part for parts in cycles for part in parts])
+
+        self.build_batch = build_batch
+
+    @property
+    def rows_per_batch(self) -> int:
+        """It is 0 for windows. An update of the model can change it."""
+        return self._batcher.rows_per_batch if self.row_count else 0
 
     def get_next_start(self, stop: int, size: int) -> int:
+        """As in the releases without cursors, which omitted the rows after the last full batch."""
         return stop if stop + size <= self.row_count else 0
 
 
@@ -44,12 +55,12 @@ def feed_steps(
     batches: FixedBatches, submitter: Submitter, step_count: int, get_model: Callable[[], str], stop: int = 0
 ) -> None:
     """Submit batches until the producer has `step_count`. Without a cursor, the last one ended at `stop`."""
-    progress, size = submitter.progress, batches.rows_per_batch
+    progress = submitter.progress
     if submitter.resumed_cursor is not None:
         last = decode_cursor(submitter.resumed_cursor, StepsCursor, progress.producer)
         sequence, stop = progress.last_sequence, last.stop
         if last.model == get_model() and (
-            stop > batches.row_count
+            last.start >= max(1, batches.row_count)
             or xxh3_64_intdigest(batches.build_batch(sequence, last.start, stop)) != last.digest
         ):
             raise create_mismatch_error(submitter, sequence)
@@ -58,8 +69,8 @@ def feed_steps(
         return StepsCursor(start, stop, get_model(), xxh3_64_intdigest(batch))
 
     while progress.last_sequence < step_count:
-        start = batches.get_next_start(stop, size)
-        stop = start + size
+        start = stop % max(1, batches.row_count)
+        stop = start + batches.rows_per_batch
         build_batch = partial(batches.build_batch, progress.last_sequence + 1, start, stop)
         submitter.submit_next(build_batch, create_cursor)
 

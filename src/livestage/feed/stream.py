@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, NoReturn
 
 from livestage.feed.batcher import Batcher
+from livestage.feed.rows import RejectedRow
 from livestage.feed.source import Chunk, Position, Source
 from livestage.feed.state import FeedState
 from livestage.feed.submission import Submitter
@@ -21,6 +22,7 @@ class ResumeOptions(NamedTuple):
     should_forget_positions: bool = False
     iterate_cursors: Callable[[], Iterable[str]] = tuple
     """Yields the producer's cursors that the job's log still has, oldest first."""
+    on_rejected: Callable[[list[RejectedRow]], None] | None = None
 
 
 @dataclass

@@ -108,7 +108,7 @@ class WindowBatcher(SeriesBatcher):
 
     def copy_model(self, other: Self) -> None:
         check_known_columns(other._model_options, self._model_options)
-        self._model_options = other._model_options
+        self._model_options, self.rows_per_batch = other._model_options, other.rows_per_batch
 
     def load_fixed_batches(self, source: Source, train_fraction: float) -> Callable[[int], bytes]:
         all_series = read_series(source, self.notices)

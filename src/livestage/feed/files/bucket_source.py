@@ -139,6 +139,9 @@ class BucketSource(FileSource):
             if (info := self._file_system.get_file_info(self._key)).is_file:
                 return {info.base_name: info}
             if info.type == pyarrow.fs.FileType.NotFound:
+                bucket = self._file_system.get_file_info(self._key.partition("/")[0])
+                if self.is_schema_proposed and bucket.type != pyarrow.fs.FileType.NotFound:
+                    return {}  # A cleaner has deleted the last object.
                 raise ReadError(f"{self.name} does not exist, or has no objects")
             infos = self._file_system.get_file_info(pyarrow.fs.FileSelector(self._key, True, recursive=True))
         objects = {info.path.removeprefix(f"{self._key}/"): info for info in infos if info.is_file}

@@ -36,6 +36,8 @@ class ReadOptions(NamedTuple):
 
 
 class CsvInput:
+    has_concurrent_partitions = False
+
     def __init__(self, name: str, schema: Schema, notices: Notices, options: ReadOptions) -> None:
         self.name = name
         self.schema = schema

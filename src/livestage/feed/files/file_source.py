@@ -49,7 +49,20 @@ class FileSource(CsvInput):
 
         Spark and Hadoop write unfinished parts under a directory such as `_temporary`.
         """
-        files, index = self._retry_listing(), self._history.index
+        while (files := self._try_listing()) is None:
+            time.sleep(self.poll_interval_s)
+        return files
+
+    def _try_listing(self) -> dict[str, ListedFile] | None:
+        """Return `None` if `--follow` must try again."""
+        try:
+            files, index = self._list_all_files(), self._history.index
+        except ReadError as error:
+            if not self.options.should_follow:
+                raise
+            self.notices.report_once(f"waiting for the source: {error}", (self.name, self._listing_count))
+            return None
+        self._listing_count += 1
         for name, earlier in self._files.items():
             if (
                 earlier.pass_results
@@ -62,8 +75,12 @@ class FileSource(CsvInput):
         if files.keys() == {self.path.name}:
             return files
         is_csv = "csv" in (index.formats or map(get_format_kind, index.records or files))
-        skipped = [n for n in files if (bool(get_record_format(n)) if is_csv else not _is_record_part(n))]
-        formats = "CSV" if is_csv else "Parquet or JSON lines, without the names that start with _"
+        skipped = [n for n in files if not (_is_csv_part(n) if is_csv else _is_record_part(n))]
+        formats = (
+            "CSV outside _temporary/"
+            if is_csv
+            else "Parquet or JSON lines, without the names that start with _"
+        )
         remedy = " (another format needs another --producer)" * (
             self.options.is_stream and bool(index.formats)
         )
@@ -92,7 +109,12 @@ class FileSource(CsvInput):
         self._restore_formats(positions)
         for scan_count in itertools.count(1):
             start_time = time.monotonic()
-            self._scan = scan = Scan(self, self.list_files(), positions, self._history, ())
+            if (files := self._try_listing()) is None:
+                self.is_scan_complete = False
+                yield None
+                time.sleep(self.poll_interval_s)
+                continue
+            self._scan = scan = Scan(self, files, positions, self._history, ())
             interval_s = min(max(self.poll_interval_s, time.monotonic() - start_time), MAX_POLL_INTERVAL_S)
             yield from scan.read_files()
             scan.delete_records(self.list_files)
@@ -116,17 +138,6 @@ class FileSource(CsvInput):
             return list_files(self.path, self.notices)
         except OSError as error:
             raise ReadError(f"{self.path} cannot be listed: {error}") from error
-
-    def _retry_listing(self) -> dict[str, ListedFile]:
-        self._listing_count += 1
-        while True:
-            try:
-                return self._list_all_files()
-            except ReadError as error:
-                if not self.options.should_follow:
-                    raise
-                self.notices.report_once(f"waiting for the source: {error}", (self.name, self._listing_count))
-                time.sleep(self.poll_interval_s)
 
     def _restore_formats(self, positions: Mapping[str, Position]) -> None:
         """A state file that is new, or from release 0.5.0, lacks them."""
@@ -173,6 +184,10 @@ class FileSource(CsvInput):
                 limit = f" up to {DOUBT_TIMEOUT_S:.0f} s" * (name in self._doubt_times)
                 subject = name, re.sub(r"\d+", "", str(error))
                 self.notices.report_once(f"waiting{limit} for {name}: {error}", subject)
+
+
+def _is_csv_part(name: str) -> bool:
+    return get_record_format(name) is None and "/_temporary/" not in f"/{name}"
 
 
 def _is_record_part(name: str) -> bool:

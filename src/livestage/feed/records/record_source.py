@@ -6,7 +6,7 @@ import time
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import cache
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol, get_args
 
 import msgspec
 import numpy as np
@@ -21,7 +21,7 @@ from livestage.feed.proposer.names import TIME_NAME, TIME_WORD, UNIX_TIME_NAME
 from livestage.feed.proposer.samples import SampleFile
 from livestage.feed.records.encoding import Record, RecordError, encode_records, list_field_names
 from livestage.feed.rows import RejectedRow
-from livestage.feed.schema import Role, Schema, SchemaError, format_setting
+from livestage.feed.schema import DateOrder, Role, Schema, SchemaError, format_setting
 from livestage.feed.source import Chunk, Lag, Position, create_empty_chunk
 from livestage.protocol.errors import InvalidInputError
 
@@ -82,6 +82,8 @@ class RecordReader(Protocol):
 
 
 class RecordSource(CsvInput):
+    has_concurrent_partitions = True
+
     def __init__(
         self, reader: RecordReader, stem: str, schema: Schema, notices: Notices, options: ReadOptions
     ) -> None:
@@ -179,7 +181,7 @@ class RecordSource(CsvInput):
         if not any(record for block in sample for record in _list_records(block)):
             for block in sample:
                 self._reject_entries(block.partition, block.entries)
-        return sample
+        return sorted(sample, key=lambda block: block.partition)
 
     def _select_headers(self, block: RecordBlock) -> list[tuple[str, ...] | None]:
         """A record has the first layout with all its fields, so the division into blocks changes nothing."""
@@ -254,11 +256,40 @@ class RecordSource(CsvInput):
             self.schema = structs.replace(self.schema, columns=roles | self.schema.columns)
         texts = (encode_records(key or new_header, records) for key, records in groups.items() if key != ())
         samples = [self._create_sample(text) for text in texts]
-        if not self.extend_schema(samples, self.options.should_follow):
-            return False
+        with self._inherit_time_keys(groups.get(None, [])):
+            if not self.extend_schema(samples, self.options.should_follow):
+                return False
         if None in groups and any(None in self._select_headers(block) for block in blocks):
             raise SchemaError(f"{self.name}: the fields {list(new_header)} are no valid names of columns")
         return True
+
+    @contextlib.contextmanager
+    def _inherit_time_keys(self, records: Sequence[Record]) -> Iterator[None]:
+        """State for one proposal what the earlier layouts agree on, since few `records` may not show it."""
+        stated, layouts = self.schema, list(map(self.schema.resolve_layout, self.schema.layouts))
+        keys: dict[str, Any] = {}
+        orders = {
+            item for layout in layouts for item in layout.time_formats or () if item in get_args(DateOrder)
+        }
+        if records and len(orders) == 1 and stated.date_order is None:
+            keys["date_order"] = orders.pop()
+        titles = {
+            dict(zip(item.names, item.header, strict=True)).get(item.time_column or "") for item in layouts
+        }
+        if (
+            records
+            and len(titles) == 1
+            and stated.time_column is None
+            and all(titles <= r.keys() for r in records)
+        ):
+            keys["time_column"] = layouts[0].time_column
+        self.schema = structs.replace(stated, **keys)
+        try:
+            yield
+        finally:
+            inherited = {key: keys[key] for key in keys.keys() & {"time_column"}}
+            extended = tuple(structs.replace(layout, **inherited) for layout in self.schema.layouts)
+            self.schema = structs.replace(self.schema, layouts=extended, **dict.fromkeys(keys))
 
     def _convert_block(self, block: RecordBlock, positions: Mapping[str, Position]) -> Iterator[Chunk]:
         items = zip(self._select_headers(block), block.entries, _list_records(block), strict=True)
