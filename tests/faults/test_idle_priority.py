@@ -15,6 +15,8 @@ from tests.executor.processes import list_children
 from tests.faults.harness import DRAIN_DEADLINE_S, run_fault_test
 
 pytestmark = pytest.mark.cluster
+IDLE_TIMEOUT_S = 200.0
+"""Until the other tests leave some CPU time too."""
 
 
 @contextlib.contextmanager
@@ -105,9 +107,10 @@ def test_idle_spare_replaces_a_starved_holder_which_returns_after_the_load(tmp_p
         run.wait_until(lambda: run.get_spares() == [busy_spare], "the spare")
         busy_names = {busy_holder, busy_spare}
         with run.record_fault(busy_names, "impaired"):
-            with run_competitor(max(cores)):
+            core = sorted(cores)[shard_count % len(cores)]  # Each test has a competitor on another core.
+            with run_competitor(core):
                 for name in busy_names:
-                    set_cores(run, name, [max(cores)])
+                    set_cores(run, name, [core])
                 status = run.wait_for_status(
                     lambda item: list_starved_workers(item) == busy_names, "starvation"
                 )
@@ -121,7 +124,7 @@ def test_idle_spare_replaces_a_starved_holder_which_returns_after_the_load(tmp_p
                 assert not run.read_events(busy_holder, "executor_interrupted")
             for name in busy_names:
                 set_cores(run, name, cores)
-            run.wait_for_status(lambda item: not list_starved_workers(item), "the end of the load")
+            run.wait_for_status(lambda item: not list_starved_workers(item), "idle CPU time", IDLE_TIMEOUT_S)
             run.wait_for_commits(run.kill_nodes([idle_spare]))
             for name in busy_names:  # Other tests would keep an idle executor from the backlog.
                 run.cluster.configure_worker(name, priority="normal")

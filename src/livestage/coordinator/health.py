@@ -341,7 +341,9 @@ def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
                 "Wait, or run `livestage skip-step` if it hangs."
             )
         if starved_names := _list_starved_members(facts, [s for s in facts.stages if s.is_starved]):
-            message += f" It waits for {format_names(starved_names)}, where other processes use all CPU time."
+            message += (
+                f" It was delayed by {format_names(starved_names)}, where other processes use all CPU time."
+            )
             advice = _get_starvation_advice(facts)
         if facts.is_waiting_for_logs:
             advice = "No majority of coordinators has the recent steps in its log. Check their disks."
@@ -457,7 +459,7 @@ def _check_starvation(facts: ClusterFacts) -> Iterator[Condition]:
     if names := _list_starved_members(facts, facts.stages):
         message = f"Other processes leave no CPU time on {format_names(names)}."
         if indexes := [stage.stage for stage in facts.stages if stage.is_starved]:
-            message += f" The commits of {format_stages(indexes)} depend on that time."
+            message += f" That delays the commits of {format_stages(indexes)}."
         yield Condition(Kind.WORKER_STARVED, NOTICE, message, _get_starvation_advice(facts))
 
 

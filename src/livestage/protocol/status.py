@@ -88,7 +88,7 @@ class StageStatus(Struct, frozen=True, kw_only=True):
     shards: tuple[tuple[str, ...], ...] = ()
     """By shard, the live holders that compute it in the next step. Empty in a job with one shard."""
     is_starved: bool = False
-    """Its commits need a starved holder."""
+    """The next step waits for a starved holder of it, or has done so."""
     needs_two_hosts: bool = False
     """Holders that share a host count as one copy."""
 

@@ -335,6 +335,7 @@ class StageSession:
         for peer, request in self._relay.take_waiting_reads():
             self._serve_range(peer, request)
         is_deferred = view.is_step_deferred and stepper.version >= view.head
+        is_deferred |= self._is_download_suspended()
         if self.get_durable_version() == NO_VERSION or self._catch_up.is_copy_active or is_deferred:
             self._inputs.stop(view)
         else:
@@ -426,9 +427,14 @@ class StageSession:
     def _prefetch_records(self) -> None:
         prefetcher, copy = self._inputs.prefetcher, self._catch_up.copy
         version = self.stepper.version if copy is None else copy.version
-        prefetcher.fetch_records(self.view, self._commits, version, self._catch_up.should_prefetch_records)
+        can_download = self._catch_up.should_prefetch_records and not self._is_download_suspended()
+        prefetcher.fetch_records(self.view, self._commits, version, can_download)
         if copy is not None:
             copy.prefetched_step = prefetcher.get_last_step(version)
+
+    def _is_download_suspended(self) -> bool:
+        """A download has the worker's priority, so it would take CPU time from the other processes."""
+        return self.view.is_copy_deferred and self._context.report.is_starved
 
     def _choose_checkpoint(self) -> int | None:
         versions, stepper = self._keeper.checkpointer.versions, self.stepper

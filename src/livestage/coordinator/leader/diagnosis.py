@@ -51,6 +51,8 @@ class Diagnosis:
     def __init__(self, context: Context, state: StoredState, fleet: Fleet) -> None:
         self.starved_stages: list[int] = []
         """Those whose commits need a starved holder. All other holders then only wait."""
+        self.delayed_stages: set[int] = set()
+        """Those that were among `starved_stages` since the last commit."""
         self.starved_times: dict[str, float] = {}
         """Since when each live worker has been starved."""
         self.excluded_names: set[str] = set()
@@ -61,6 +63,7 @@ class Diagnosis:
         self._available_roles: dict[str, Role] = {}
         """Of the members that were live, and not excluded, at the last tick."""
         self._outages: dict[str, _Outages] = {}
+        self._head = state.head
 
     def handle_tick(self, unusable_names: Collection[str]) -> bool:
         """Return whether `excluded_names` has changed. No stage can get a copy on `unusable_names`."""
@@ -69,7 +72,11 @@ class Diagnosis:
         self.starved_times = {w.member.name: self.starved_times.get(w.member.name, now) for w in starved}
         stages = enumerate(self._fleet.stages if starved else ())
         self.starved_stages = [index for index, stage in stages if _needs_starved_holder(stage)]
-        self.excluded_names = set()
+        self.delayed_stages = {
+            *self.starved_stages,
+            *(self.delayed_stages if self._head == self._state.head else ()),
+        }
+        self._head, self.excluded_names = self._state.head, set()
         if starved and self._has_servers_for_quorums(unusable_names):
             self.excluded_names = {
                 w.member.name for w in starved if not w.is_member or self.is_starvation_lasting(w.member.name)

@@ -147,7 +147,7 @@ def _create_stage_status(leader: Leader, index: int) -> StageStatus:
         learners=tuple(worker.member.name for worker in stage.learners if worker.is_live),
         offline=tuple(w.member.name for w in stage.holders + stage.learners if not w.is_live),
         shards=tuple(tuple(filter(holders.__contains__, names)) for names in assignment.list_shard_holders()),
-        is_starved=index in leader.diagnosis.starved_stages,
+        is_starved=index in leader.diagnosis.delayed_stages,
         needs_two_hosts=leader.fleet.has_hosts_for_quorums,
     )
 
