@@ -1,14 +1,23 @@
 """Workers that join with a token, as processes of the `livestage` command."""
 
+import asyncio
 import contextlib
 import subprocess
 
+from livestage.provisioning.join import JoinedWorker
 from tests.commands import ROOT, build_command, run_command
 
 
 def write_token(cluster, path, *options):
     path.write_text(run_command("token", *options, cluster=cluster).stdout)
     return path
+
+
+def join_fleet(cluster, token_path, name, data_directory):
+    """Get the files, and start no worker."""
+    worker = JoinedWorker(cluster.client.config.coordinators[0].api_address, token_path, name, data_directory)
+    asyncio.run(asyncio.wait_for(worker.join_fleet(print), 20))
+    return worker
 
 
 def list_join_arguments(cluster, token_path, name, data_directory):

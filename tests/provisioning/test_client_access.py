@@ -35,6 +35,7 @@ from livestage.provisioning.fleet import (
     write_coordinator_list,
 )
 from livestage.testbed.cluster import LocalCluster
+from livestage.testbed.ports import reserve_port
 from livestage.transport.network import HANDSHAKE_TIMEOUT_S
 from tests.commands import ROOT, build_command, run_command
 from tests.operations.helpers import commit_batches, create_batch, create_job, open_connection, send_request
@@ -161,7 +162,7 @@ def test_connected_client_continues_only_with_its_reissued_key(tmp_path):
 def create_release_fleet(directory):
     """Write a fleet as `5548648` did, without key ids, and move the directory of `laptop` to `old`."""
     fleet = FleetConfig(
-        coordinators=(FleetCoordinator(name="c1", host="127.0.0.1"),),
+        coordinators=(FleetCoordinator(name="c1", host="127.0.0.1", api_port=reserve_port()),),
         workers=tuple(FleetWorker(name=f"w{index}", host=f"127.0.1.{index}") for index in (1, 2)),
         operators=("operator", "laptop"),
     )
@@ -175,7 +176,7 @@ def test_reissue_withdraws_recorded_and_unrecorded_keys(tmp_path):
     create_release_fleet(tmp_path)
     options = ["--fleet", tmp_path / FLEET_NAME, "--output", tmp_path / "fleet"]
     output = run_command("init", "--reissue", "laptop", "--reissue", "w1", *options).stdout
-    assert "To revoke the old keys of laptop, w1, copy" in output
+    assert "Old keys stay valid until you repeat" in output and "Revoked" not in output
     keys = load_config(tmp_path / "fleet/nodes/c1" / OBSOLETE_KEYS_FILE, ObsoleteKeys)
     assert sorted(map(get_revoked_name, keys.replaced)) == ["laptop", "w1"]
 

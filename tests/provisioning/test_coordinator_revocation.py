@@ -176,7 +176,7 @@ def test_undone_move_revokes_only_the_node_key_of_the_unused_host(tmp_path, is_k
     key_id = format_key_id("c1", read_certificates(tmp_path / "nodes/c1/node.crt")[0].serial_number)
     update_fleet(tmp_path, FLEET)
     assert not (path := tmp_path / "nodes/c2" / OBSOLETE_KEYS_FILE).exists()
-    assert OBSOLETE_KEYS_FILE in str(finish_change(tmp_path))
+    finish_change(tmp_path)
     assert load_config(path, ObsoleteKeys) == ObsoleteKeys(replaced=(key_id,))
 
 

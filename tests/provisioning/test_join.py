@@ -26,7 +26,13 @@ from livestage.transport.identity import CertificateRole, create_client_context,
 from livestage.transport.issuer import ISSUER_NAME, encode_public_key, load_issuer
 from tests.commands import run_command
 from tests.operations.helpers import commit_batches, create_job, send_request
-from tests.provisioning.joining import list_join_arguments, run_joined_worker, wait_for_worker, write_token
+from tests.provisioning.joining import (
+    join_fleet,
+    list_join_arguments,
+    run_joined_worker,
+    wait_for_worker,
+    write_token,
+)
 
 pytestmark = pytest.mark.cluster
 
@@ -50,13 +56,6 @@ def cluster(tmp_path_factory):
 def token_path(cluster, tmp_path):
     (path := tmp_path / "token").write_text(JoinToken.request(cluster.client, 600).encode())
     return path
-
-
-def join_fleet(cluster, token_path, name, data_directory):
-    """Get the files, and start no worker."""
-    worker = JoinedWorker(cluster.client.config.coordinators[0].api_address, token_path, name, data_directory)
-    asyncio.run(asyncio.wait_for(worker.join_fleet(print), 20))
-    return worker
 
 
 def write_tls_files(directory, authorities, credentials):

@@ -19,6 +19,7 @@ from livestage.backup.catalog import Backup, StoredFile
 from livestage.backup.locations import BackupLocation
 from livestage.client import Client, ConflictError, UnavailableError, log_transfer
 from livestage.client.histories import LEADER_TIMEOUT_S
+from livestage.client.revocation_record import read_recorded_revocations, record_revocations
 from livestage.coordinator import schema
 from livestage.coordinator.consensus.integrity import add_checksum, hash_entries
 from livestage.coordinator.consensus.lineage import AbandonedTerm
@@ -75,7 +76,7 @@ def restore_backup(
             paths.append(path)
         on_progress("Starting the coordinators", 0, 1)
         reports = _collect_reports(client, backup, "check", list(reports))
-        values = _create_values(client, backup, reports)
+        values = _create_values(client, backup, reports, _list_later_revocations(client, location, backup))
         for name in sorted(reports, key=lambda name: name not in targets):
             client.install_backup(name, RestoreRequest(values, tuple(paths) if name in targets else ()))
         _collect_reports(client, backup, "check", list(reports))  # Each answers once it has restarted.
@@ -163,6 +164,8 @@ def _collect_reports(client: Client, backup: Backup, action: str, names: list[st
                 f"{name} has job_id {report.job_id!r}, but the backup has {backup.manifest.job_id!r}: "
                 "start the nodes from the directories that `livestage init` wrote for that job"
             )
+        with contextlib.suppress(OSError):  # After a refusal, the operator may erase these nodes.
+            record_revocations(client.config, report.job_id, report.revoked)
     problem = next((report.problem for report in reports.values() if report.problem), None)
     # A job that an interrupted restore has installed accepts batches, and only needs its stages.
     is_installed = any(r.has_log for r in reports.values()) and not any(r.is_empty for r in reports.values())
@@ -250,13 +253,25 @@ def _iterate_files(
         yield f"{SNAPSHOT_DIRECTORY}/{backup.snapshot.last_step:012d}.safetensors", snapshot_path
 
 
-def _create_values(client: Client, backup: Backup, reports: Reports) -> dict[str, bytes]:
+def _list_later_revocations(client: Client, location: BackupLocation, backup: Backup) -> set[str]:
+    """Return those of the client's record, and of the newest intact backup after `backup`."""
+    entries = read_recorded_revocations(client.config, backup.manifest.job_id)
+    for path, number in reversed(catalog.list_indexes(location).items()):
+        with contextlib.suppress(CorruptDataError):
+            if number > backup.number:
+                return entries.union(catalog.read_index(location, path).state.settings.revoked)
+    return entries
+
+
+def _create_values(client: Client, backup: Backup, reports: Reports, revoked: set[str]) -> dict[str, bytes]:
     """Return the backup's store with a term above the empty job's, whose witnesses it abandons."""
     values, state = dict(backup.values), backup.state
     term = 1 + max(state.term, *(report.term for report in reports.values()))
     values[schema.TERM_KEY] = schema.encode_value(schema.Leadership(term))
     base_step = backup.base_snapshot.last_step if backup.base_snapshot else 0
-    settings = replace(_merge_credentials(state.settings, reports), backup=backup.record, base_step=base_step)
+    settings = replace(
+        _merge_credentials(state.settings, reports, revoked), backup=backup.record, base_step=base_step
+    )
     values[schema.SETTINGS_KEY] = schema.encode_value(settings)
     endpoints = client.config.coordinators
     if schema.COORDINATORS_KEY in values or any(
@@ -278,9 +293,9 @@ def _create_values(client: Client, backup: Backup, reports: Reports) -> dict[str
     return values
 
 
-def _merge_credentials(settings: schema.Settings, reports: Reports) -> schema.Settings:
+def _merge_credentials(settings: schema.Settings, reports: Reports, revoked: set[str]) -> schema.Settings:
     """Keep the joins and revocations of the job on the empty disks. A name's new key revokes its old one."""
-    revoked = set(settings.revoked).union(*(report.revoked for report in reports.values()))
+    revoked = revoked.union(settings.revoked, *(report.revoked for report in reports.values()))
     keys = settings.joined_keys | {
         name: key
         for report in reports.values()

@@ -46,7 +46,7 @@ def initialize_fleet(
         load_applied_fleet,
         update_fleet,
     )
-    from livestage.provisioning.obsolete_keys import describe_obsolete_keys
+    from livestage.provisioning.obsolete_keys import send_obsolete_keys
 
     fleet = load_config(fleet_file, FleetConfig)
     hosts = sorted({coordinator.host for coordinator in fleet.coordinators})
@@ -66,13 +66,18 @@ def initialize_fleet(
         if names := update_fleet(output_directory, fleet, reissued_names or ()):
             print(f"Wrote {format_names(names)}. Copy each directory to its machine.")
         removed = list_removed_credentials(output_directory, previous, fleet)
-        if obsolete_names := sorted({item.name for item in removed}.union(reissued_names or ())):
-            print(describe_obsolete_keys(output_directory, obsolete_names))
+        obsolete_names = sorted({item.name for item in removed}.union(reissued_names or ()))
+        if messages := send_obsolete_keys(output_directory, fleet):
+            print("\n".join(messages))
+        elif obsolete_names:
+            print(f"Revoked the old keys of {format_names(obsolete_names)}.")
+        if operators := sorted(set(obsolete_names).intersection(previous.operators)):
+            print(f"Tokens of {format_names(operators)} end with the old keys. `livestage token` issues one.")
         for message in describe_etcd_revocation(output_directory, reissued_names or ()):
             print(message)
         if set(fleet.coordinators) != set(previous.coordinators):
             print(f"To change the job's coordinators, run: livestage change-coordinators {output_directory}")
-        elif not (names or obsolete_names):
+        elif not (names or obsolete_names or messages):
             print("No change.")
         return
     if job_file is None:

@@ -1,13 +1,29 @@
 """`livestage revoke`."""
 
-from typing import Annotated
+import sys
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from livestage.cli.options import ConfigOption, create_client
 from livestage.protocol.errors import InvalidInputError
 
+if TYPE_CHECKING:
+    from livestage.client import Client
+
 app = typer.Typer()
+
+
+def revoke_and_record(client: "Client", name: str) -> None:
+    from livestage.client.revocation_record import record_revocations
+
+    job_id = client.get_manifest().job_id
+    client.revoke_certificate(name)
+    print(f"Revoked {name}.")
+    try:
+        record_revocations(client.config, job_id, [name])
+    except (OSError, InvalidInputError) as error:
+        print(f"warning: {error}. Run `livestage backup`, so that a restore keeps it", file=sys.stderr)
 
 
 @app.command()
@@ -24,6 +40,8 @@ def revoke_certificate(
 ) -> None:
     """Refuse a name's certificates on all nodes, permanently. A replacement needs a new name.
 
+    An operator's tokens are revoked with it.
+
     A coordinator also has keys for etcd, which its removal with `change-coordinators` revokes.
     """
     with create_client(config) as client:
@@ -39,7 +57,6 @@ def revoke_certificate(
                         f"name = {name!r}: stage {stage.stage} has no other live holder, so it could need "
                         "`livestage recover` afterwards. Add --force to revoke it now"
                     )
-        client.revoke_certificate(name)
-    print(f"Revoked {name}.")
+        revoke_and_record(client, name)
     if any(endpoint.name == name for endpoint in client.config.coordinators):
         print("Its keys for etcd need further steps (docs/security.md#revoking-a-coordinator).")

@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from livestage.cli.options import ConfigOption, create_client
+from livestage.cli.revoke import revoke_and_record
 from livestage.protocol.api import MAX_TOKEN_LIFETIME_S
 
 app = typer.Typer()
@@ -31,8 +32,7 @@ def issue_token(
 
     with create_client(config) as client:
         if revoked_path is not None:
-            client.revoke_certificate(name := JoinToken.load(revoked_path).name)
-            print(f"Revoked {name}.")
+            revoke_and_record(client, JoinToken.load(revoked_path).name)
             return
         token = JoinToken.request(client, lifetime_s)
     print(token.encode())

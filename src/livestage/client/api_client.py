@@ -283,6 +283,10 @@ class ApiClient:
         """Make all nodes refuse every certificate with this `name`, permanently."""
         self._post("/v1/revoke", dict[str, Any], api.RevokeRequest(name))
 
+    def store_obsolete_keys(self, request: api.ObsoleteKeysRequest) -> api.ObsoleteKeysResponse:
+        """Send the keys that `livestage init --update` has withdrawn."""
+        return self._post("/v1/obsolete-keys", api.ObsoleteKeysResponse, request)
+
     def request_token(self, request: api.TokenRequest) -> api.CertificateResponse:
         """Ask for the certificate of `livestage token`."""
         return self._post("/v1/tokens", api.CertificateResponse, request)

@@ -29,6 +29,10 @@ class BackpressureError(LivestageError):
     """A queue is at its limit. Retry after steps have committed."""
 
 
+class ForbiddenError(LivestageError):
+    """The stored state reserves the request's target for another certificate."""
+
+
 class ConflictError(LivestageError):
     """The request contradicts the stored state, and a retry would be refused too."""
 

@@ -201,6 +201,7 @@ class Coordinator:
         callback: ResultCallback[int],
         cursor: str | None = None,
         origin: Origin | None = None,
+        sender: str | None = None,
     ) -> None:
         """Pass the batch's step once it is durable. The caller has validated `payload` and `cursor`.
 
@@ -222,7 +223,7 @@ class Coordinator:
 
             leader.revisions.check_schema_settled()
             leader.sequencer.submit_batch(
-                producer, sequence, memoryview(payload), row_count, cursor, origin, respond
+                producer, sequence, memoryview(payload), row_count, cursor, origin, respond, sender
             )
 
         self.record_submission(producer, sequence)
@@ -521,6 +522,14 @@ class Coordinator:
             leader.controls.request_revocation(names, wait_for_nodes)
 
         self._run_request(revoke, callback)
+
+    def store_obsolete_keys(
+        self, replaced: tuple[str, ...], removed: tuple[str, ...], callback: ResultCallback[None]
+    ) -> None:
+        def store_keys(leader: Leader, done: ResultCallback[None]) -> None:
+            leader.controls.request_obsolete_keys(replaced, removed, done)
+
+        self._run_request(store_keys, callback)
 
     def get_queued_batch(self, step: int) -> memoryview | None:
         """Return `None` if `step` is committed."""

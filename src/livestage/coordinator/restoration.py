@@ -55,6 +55,7 @@ def assess_restore(context: Context, node: Node, values: dict[str, bytes]) -> Re
         if is_empty and copy.lineage.witness_key
         else []
     )
+    revoked = node.revocations.list_reported_entries(lineage.witness_key)
     return RestoreReport(
         job_id=context.manifest.job_id,
         problem=problem,
@@ -70,5 +71,5 @@ def assess_restore(context: Context, node: Node, values: dict[str, bytes]) -> Re
         ),
         coordinators=context.coordinator_set.endpoints,
         joined_keys=state.settings.joined_keys,
-        revoked=state.settings.revoked,
+        revoked=tuple(sorted(revoked.union(state.settings.revoked, node.revocations.enforced.entries))),
     )

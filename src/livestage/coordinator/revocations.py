@@ -23,6 +23,11 @@ MAX_PROPAGATION_S = REVOCATION_LEASE_S + 2 * STORE_TIMEOUT_S
 """By then, the lease of every node that lacks a stored revocation has ended."""
 
 
+def _is_authentic(report: RevocationList, key: bytes) -> bool:
+    expected = sign_revocations(report.entries, key)
+    return bool(expected.tag) and hmac.compare_digest(expected.tag, report.tag)
+
+
 class Revocations:
     def __init__(self, context: Context, peers: Peers, copy: StoreCopy) -> None:
         self.enforced = RevocationList()
@@ -63,7 +68,7 @@ class Revocations:
     def handle_report(self, worker: str, report: RevocationList) -> None:
         if worker in self._report_deadlines:
             self._report_deadlines[worker] = 0.0
-            if self._is_authentic(report):
+            if _is_authentic(report, self._copy.lineage.witness_key):
                 self._learned = self._learned.union(report.entries)
                 report = RevocationList((), report.tag)
                 self.update_list()
@@ -78,6 +83,12 @@ class Revocations:
             return set()
         counts = Counter(entry for report in self._reports.values() for entry in set(report.entries))
         return {entry for entry, count in counts.items() if 2 * count > len(self._heard_workers)}
+
+    def list_reported_entries(self, key: bytes) -> set[str]:
+        """Return those that workers have from the job with this witness `key`, which the copy may lack."""
+        return {
+            entry for item in self._reports.values() if _is_authentic(item, key) for entry in item.entries
+        }
 
     def check_revocable(self, name: str) -> None:
         """Raise unless the coordinators keep a live majority without `name`. A revocation is permanent."""
@@ -115,10 +126,6 @@ class Revocations:
             if now >= deadline or self._is_list_confirmed(leader):
                 self._waiters.remove(waiter)
                 callback()
-
-    def _is_authentic(self, report: RevocationList) -> bool:
-        expected = sign_revocations(report.entries, self._copy.lineage.witness_key)
-        return bool(expected.tag) and hmac.compare_digest(expected.tag, report.tag)
 
     def _is_list_confirmed(self, leader: Leader) -> bool:
         heartbeats = [

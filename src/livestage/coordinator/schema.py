@@ -28,10 +28,11 @@ from livestage.protocol.records import (
 
 T = TypeVar("T")
 
-STORE_FORMAT_VERSION = 4
+STORE_FORMAT_VERSION = 5
 """Version 1 had no copies on the coordinators, and no more of the lineage than its term and index.
 Version 2's lineage had no acknowledged position and no abandoned terms. Version 3 had no cursors, no
-origins, no backup, no new split and no membership delta. Each earlier value is valid in this version."""
+origins, no backup, no new split and no membership delta. Version 4 had no obsolete keys and no owners of
+producers. Each earlier value is valid in this version."""
 
 GUARD_PREFIX = "guard/"
 TERM_KEY = "guard/term"
@@ -146,6 +147,10 @@ class Settings(Struct, frozen=True):
     """No trim goes beyond its step."""
     joined_keys: dict[str, str] = {}
     """By name, the key id of each worker that has joined with a token."""
+    replaced_keys: tuple[str, ...] = ()
+    """Of the last `ObsoleteKeys` that the API received, those that were not yet revoked."""
+    removed_keys: tuple[str, ...] = ()
+    """All of its `removed`."""
 
     @property
     def last_skipped_step(self) -> int:
@@ -163,6 +168,8 @@ class _StoredProducer(BatchRecord, frozen=True):
     """The value of a producer's key. The cursor shares it, since a transaction has few operations."""
 
     cursor: str | None = None
+    owner: str | None = None
+    """The name of the only certificate with the role `producer` that may submit its batches."""
 
 
 class Progress(Struct, frozen=True):
@@ -191,9 +198,10 @@ def decode_value(values: dict[str, bytes], key: str, value_type: type[T], defaul
     return msgspec.msgpack.decode(values[key], type=value_type) if key in values else default
 
 
-def encode_producer(batch: BatchRecord, cursor: str | None) -> bytes:
-    """Return a `_StoredProducer`, without the last element if it is `None`."""
-    return encode_value(batch if cursor is None else (*msgspec.structs.astuple(batch), cursor))
+def encode_producer(batch: BatchRecord, cursor: str | None, owner: str | None = None) -> bytes:
+    """Return a `_StoredProducer`, without the last elements that are `None`."""
+    optional = (cursor, owner) if owner is not None else () if cursor is None else (cursor,)
+    return encode_value((*msgspec.structs.astuple(batch), *optional))
 
 
 def encode_counter(value: int) -> bytes | None:
@@ -313,6 +321,7 @@ class StoredState:
     """In order, the ranges of tickets that this history skipped. Neither bound is part of a range."""
     inherited_producers: dict[str, InheritedProducer] = field(default_factory=dict)
     cursors: dict[str, str] = field(default_factory=dict)
+    producer_owners: dict[str, str] = field(default_factory=dict)
     """Those of the batches in `producers`."""
 
     @classmethod
@@ -333,6 +342,11 @@ class StoredState:
                 item.producer: item.cursor
                 for item in _decode_prefix(values, PRODUCER_PREFIX, _StoredProducer)
                 if item.cursor is not None
+            },
+            producer_owners={
+                item.producer: item.owner
+                for item in _decode_prefix(values, PRODUCER_PREFIX, _StoredProducer)
+                if item.owner is not None
             },
             predecessor_job_ids=decode_value(values, PREDECESSORS_KEY, tuple[str, ...], ()),
             inherited_producers=decode_value(

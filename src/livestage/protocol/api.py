@@ -128,6 +128,26 @@ class RevokeRequest(_Request, frozen=True):
     name: NodeName
 
 
+_KeyIds = tuple[Annotated[str, Meta(pattern=r"^[a-z0-9-]{1,63}#([0-9a-f]{16}|before-[0-9]{9,12})\Z")], ...]
+
+
+class ObsoleteKeysRequest(_Request, frozen=True):
+    """The fields of `ObsoleteKeys`."""
+
+    replaced: _KeyIds
+    removed: _KeyIds
+    added: _KeyIds
+
+
+class ObsoleteKeysResponse(Struct, frozen=True):
+    """The names whose old keys stay valid until the leader revokes them by itself."""
+
+    replaced: tuple[str, ...]
+    """Live nodes that still use the old key."""
+    removed: tuple[str, ...]
+    """Coordinators, and members of a stage."""
+
+
 class TokenRequest(_Request, frozen=True):
     public_key: bytes
     """A P-256 point, in the encoding of X9.62."""

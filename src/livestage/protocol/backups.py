@@ -61,7 +61,7 @@ class RestoreReport(Struct, frozen=True, kw_only=True):
     coordinators: tuple[CoordinatorEndpoint, ...]
     joined_keys: dict[str, str]
     revoked: tuple[str, ...]
-    """With `joined_keys`, those of its job's settings."""
+    """Those of its job's settings, as `joined_keys`, and those that workers have from the backup's job."""
 
 
 class RestoreRequest(Struct, frozen=True):

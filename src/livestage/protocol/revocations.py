@@ -20,6 +20,8 @@ class ObsoleteKeys(Struct, frozen=True):
     replaced: tuple[str, ...] = ()
     removed: tuple[str, ...] = ()
     """Each stays valid while its name is still a coordinator, or a member of a stage."""
+    added: tuple[str, ...] = ()
+    """Valid keys of the names that it has added or reissued. Each replaces the key of a joined worker."""
 
 
 class RevocationList(Struct, frozen=True, array_like=True):

@@ -34,7 +34,7 @@ from livestage.provisioning.fleet import FLEET_NAME, MANIFEST_NAME, load_applied
 from livestage.provisioning.fleet_config import FleetConfig
 from livestage.provisioning.obsolete_keys import (
     copy_obsolete_keys,
-    describe_obsolete_keys,
+    send_obsolete_keys,
     withdraw_moved_keys,
 )
 from livestage.storage.files import lock_directory
@@ -85,6 +85,8 @@ class CoordinatorChange:
                 self._change_set(client, request)
             write_coordinator_list(self._directory, self.fleet)
             self._revoke_removed_members()
+            for message in send_obsolete_keys(self._directory, self.fleet):
+                self._report(message)
 
     def replace_etcd_member(self, name: str) -> None:
         """This needs no leader, since etcd's CORRUPT alarm prevents an election."""
@@ -105,8 +107,7 @@ class CoordinatorChange:
     def _revoke_removed_members(self) -> None:
         """A member needs its keys until etcd has removed it."""
         names = [host.name for host in self.fleet.coordinators]
-        if key_owners := withdraw_moved_keys(self._directory, self.fleet.coordinators):
-            self._report(describe_obsolete_keys(self._directory, key_owners))
+        withdraw_moved_keys(self._directory, self.fleet.coordinators)
         copy_obsolete_keys(self._directory, [self._directory / "nodes" / name for name in names])
         record_etcd_keys(self._directory, list_credentials(self._directory, self.fleet))
         removed_names = list_etcd_key_owners(self._directory).difference(names)

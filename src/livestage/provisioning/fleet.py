@@ -44,6 +44,7 @@ from livestage.provisioning.fleet_config import (
 )
 from livestage.provisioning.obsolete_keys import (
     copy_obsolete_keys,
+    record_added_keys,
     record_key_hosts,
     record_key_ids,
     withdraw_credentials,
@@ -211,6 +212,8 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
             write_worker_list(_get_paths(directory, fleet), worker_names)
         for path in _get_paths(directory, fleet).coordinator_config_paths.values():
             _set_config_key(path, "clients", list(fleet.client_names))
+        joinable_names = set(reissued_names).difference(item.name for item in previous.coordinators)
+        record_added_keys(directory, [item for item in credentials if item.name in joinable_names])
         copy_obsolete_keys(directory, [directory / "nodes" / item.name for item in fleet.coordinators])
         if added_coordinators or any(item.authority_name == ETCD_AUTHORITY_DIRECTORY for item in replaced):
             write_etcd_revocation_list(directory, [item.name for item in fleet.coordinators])

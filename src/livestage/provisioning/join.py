@@ -6,10 +6,10 @@ They are in `credentials/` of the data directory, so a restart needs neither a t
 import asyncio
 import contextlib
 import datetime
+import shutil
 import socket
 import ssl
-import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -28,6 +28,7 @@ from livestage.protocol.nodes import ClientConfig, CoordinatorEndpoint, TlsConfi
 from livestage.provisioning.fleet_config import WorkerSettings, join_address
 from livestage.provisioning.tokens import JoinToken, get_certificate_name
 from livestage.storage.files import LocalFileSystem, write_file_atomically
+from livestage.storage.memory import create_memory_file
 from livestage.transport.certificates import check_node_name, create_key, encode_key
 from livestage.transport.identity import (
     CertificateRole,
@@ -84,6 +85,8 @@ class JoinedWorker:
         self._directory = self._data_directory / _DIRECTORY_NAME
         LocalFileSystem(self._data_directory)  # Creates it with mode 0700.
         self._file_system = LocalFileSystem(self._directory)
+        for path in self._directory.glob("tmp*/"):  # An interrupted join of version 0.5 left its token there.
+            shutil.rmtree(path, ignore_errors=True)
         self._tls = _get_tls_paths(self._directory)
         self._new_key = create_key()
         """For the next join with a token. A repeated request then stores nothing."""
@@ -160,10 +163,8 @@ class JoinedWorker:
                 f"{token.name} expired on {token.expiry:%Y-%m-%d %H:%M:%S} UTC, by this host's clock: "
                 "run `livestage token` for a new one"
             )
-        with tempfile.TemporaryDirectory(dir=self._directory) as directory:  # OpenSSL reads keys from files.
-            tls = _get_tls_paths(Path(directory))
-            Path(tls.authority).write_bytes(token.authorities)
-            Path(tls.key).write_bytes(token.credentials)
+        with _open_memory_file(token.authorities) as authority, _open_memory_file(token.credentials) as key:
+            tls = TlsConfig(authority=authority, certificate=key, key=key)
             manifest = await self._send_request(tls, "GET", "/v1/manifest", None, JobManifest)
             if (
                 self.has_joined
@@ -275,6 +276,15 @@ def load_own_client_config(data_directory: Path) -> tuple[str, ClientConfig] | N
         return None
     config = ClientConfig(tls=_get_tls_paths(directory), coordinators=_read_coordinators(directory))
     return get_certificate_name((directory / _CREDENTIALS_NAME).read_bytes()), config
+
+
+@contextlib.contextmanager
+def _open_memory_file(content: bytes) -> Iterator[str]:
+    """Yield its path. OpenSSL reads keys only from files, and a crash must leave no token on the disk."""
+    with open(create_memory_file("token"), "wb") as file:
+        file.write(content)
+        file.flush()
+        yield f"/proc/self/fd/{file.fileno()}"
 
 
 def _read_key(path: Path) -> ec.EllipticCurvePrivateKey:

@@ -6,8 +6,11 @@ import time
 from collections.abc import Collection, Container
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from livestage.protocol.api import ObsoleteKeysRequest
 from livestage.protocol.config_files import load_config, save_config
-from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.revocations import (
     OBSOLETE_KEYS_FILE,
     ObsoleteKeys,
@@ -18,10 +21,14 @@ from livestage.protocol.revocations import (
 from livestage.protocol.text import format_names
 from livestage.provisioning.credentials import AUTHORITY_DIRECTORY, Credential
 from livestage.provisioning.etcd_revocations import record_etcd_key_hosts, record_etcd_keys
-from livestage.provisioning.fleet_config import FleetCoordinator
+from livestage.provisioning.fleet_config import FleetConfig, FleetCoordinator
+from livestage.provisioning.probe import open_operator_client
 from livestage.storage.files import sync_paths
 from livestage.transport.certificates import MAX_CLOCK_SKEW, get_tls_paths, read_certificates
 
+_STATUS_TIMEOUT_S = 5.0
+"""It outlasts an election. A fleet that is not running delays the command by this much."""
+_REVOCATION_TIMEOUT_S = 60.0
 _KEY_IDS_PATH = f"{AUTHORITY_DIRECTORY}/key-ids.toml"
 """By name. Once a coordinator has moved, `NAME@HOST` also has the ids of its keys for an earlier host."""
 
@@ -40,8 +47,47 @@ def withdraw_credentials(
         _add_key_ids(directory, (*previous.replaced, *reused_ids), replaced),
         tuple(key_id for key_id in removed_ids if key_id not in reused_ids),
     )
+    withdrawn = {*keys.replaced, *keys.removed}
+    keys = replace(keys, added=tuple(key_id for key_id in previous.added if key_id not in withdrawn))
     if keys != previous:
         _save_obsolete_keys(directory, keys)
+
+
+def record_added_keys(directory: Path, credentials: Collection[Credential]) -> None:
+    """Call it once `credentials` have new certificates. A joined worker can have had one of their names."""
+    previous = _load_obsolete_keys(directory)
+    key_ids = [entries[-1] for entries in _collect_key_ids(directory, credentials).values()]
+    if key_ids:
+        _save_obsolete_keys(directory, replace(previous, added=(*previous.added, *key_ids)))
+
+
+def send_obsolete_keys(directory: Path, fleet: FleetConfig) -> list[str]:
+    """Make the running job revoke the recorded keys. Return a message about those that stay valid, if any."""
+    keys = _load_obsolete_keys(directory)
+    if keys == ObsoleteKeys():
+        return []
+    try:
+        with open_operator_client(directory, fleet, _STATUS_TIMEOUT_S) as client:
+            client.get_status()
+            client.timeout_s = _REVOCATION_TIMEOUT_S
+            response = client.store_obsolete_keys(
+                ObsoleteKeysRequest(keys.replaced, keys.removed, keys.added)
+            )
+    except LivestageError as error:
+        return [
+            f"The job has not confirmed the change: {error}. Old keys stay valid until you repeat "
+            f"`livestage init --update` while it runs, or copy {OBSOLETE_KEYS_FILE} from "
+            f"{directory / AUTHORITY_DIRECTORY} to each coordinator, beside its node.crt."
+        ]
+    conditions = (
+        (response.replaced, "stops, or has its new files"),
+        (response.removed, "is drained, or is no longer a coordinator"),
+    )
+    return [
+        f"The job still needs {format_names(names)}. Each old key is revoked once its node {condition}."
+        for names, condition in conditions
+        if names
+    ]
 
 
 def copy_obsolete_keys(directory: Path, coordinator_directories: Collection[Path]) -> None:
@@ -69,8 +115,8 @@ def record_key_hosts(directory: Path, coordinators: Collection[FleetCoordinator]
     record_etcd_key_hosts(directory, coordinators)
 
 
-def withdraw_moved_keys(directory: Path, coordinators: Collection[FleetCoordinator]) -> set[str]:
-    """Withdraw the keys that `coordinators` have on other hosts. Return the owners of new entries."""
+def withdraw_moved_keys(directory: Path, coordinators: Collection[FleetCoordinator]) -> None:
+    """Withdraw the keys that `coordinators` have on other hosts."""
     hosts, previous = {item.name: item.host for item in coordinators}, _load_obsolete_keys(directory)
     moved: list[str] = []
     for key, entries in _load_key_ids(directory).items():
@@ -78,15 +124,7 @@ def withdraw_moved_keys(directory: Path, coordinators: Collection[FleetCoordinat
         if host and hosts.get(name, host) != host:
             moved += [entry for entry in entries if entry not in previous.replaced]
     if moved:
-        _save_obsolete_keys(directory, ObsoleteKeys((*previous.replaced, *moved), previous.removed))
-    return set(map(get_revoked_name, moved))
-
-
-def describe_obsolete_keys(directory: Path, names: Collection[str]) -> str:
-    return (
-        f"To revoke the old keys of {format_names(sorted(names))}, copy {OBSOLETE_KEYS_FILE} from "
-        f"{directory / AUTHORITY_DIRECTORY} to each coordinator, beside its node.crt."
-    )
+        _save_obsolete_keys(directory, replace(previous, replaced=(*previous.replaced, *moved)))
 
 
 def _load_obsolete_keys(directory: Path) -> ObsoleteKeys:

@@ -1,12 +1,18 @@
 """Finds out, with one TLS connection, which authority a running server trusts and which one certified it."""
 
+import contextlib
 import socket
 import ssl
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from cryptography import x509
 
+from livestage.client.api_client import ApiClient
+from livestage.protocol.nodes import ClientConfig
+from livestage.provisioning.credentials import AUTHORITY_DIRECTORY
+from livestage.provisioning.fleet_config import FleetConfig
 from livestage.transport.certificates import CertificateAuthority
 from livestage.transport.identity import CertificateRole
 
@@ -23,6 +29,17 @@ def create_probe_context(authority: CertificateAuthority) -> ssl.SSLContext:
         tls = authority.issue_certificate(PROBE_NAME, CertificateRole.OPERATOR, Path(directory))
         context.load_cert_chain(tls.certificate, tls.key)
     return context
+
+
+@contextlib.contextmanager
+def open_operator_client(fleet_directory: Path, fleet: FleetConfig, timeout_s: float) -> Iterator[ApiClient]:
+    """Yield a client with a new certificate, since the operators' directories can be revoked or absent."""
+    authority = CertificateAuthority.load(fleet_directory / AUTHORITY_DIRECTORY)
+    endpoints = tuple(coordinator.get_endpoint() for coordinator in fleet.coordinators)
+    with tempfile.TemporaryDirectory() as directory:
+        tls = authority.issue_certificate(PROBE_NAME, CertificateRole.OPERATOR, Path(directory))
+        with ApiClient(ClientConfig(tls=tls, coordinators=endpoints), timeout_s) as client:
+            yield client
 
 
 def probe_server(

@@ -10,16 +10,14 @@ import dataclasses
 import enum
 import shutil
 import ssl
-import tempfile
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from livestage.client.api_client import ApiClient
 from livestage.protocol.errors import InvalidInputError, LivestageError
-from livestage.protocol.nodes import ClientConfig, split_address
+from livestage.protocol.nodes import split_address
 from livestage.protocol.status import ClusterStatus
 from livestage.provisioning.credentials import (
     AUTHORITY_DIRECTORY,
@@ -31,7 +29,12 @@ from livestage.provisioning.fleet import load_applied_fleet, sync_directories
 from livestage.provisioning.fleet_config import join_address
 from livestage.provisioning.join import REFRESH_INTERVAL_S
 from livestage.provisioning.obsolete_keys import record_key_ids
-from livestage.provisioning.probe import PROBE_NAME, PROBE_TIMEOUT_S, create_probe_context, probe_server
+from livestage.provisioning.probe import (
+    PROBE_TIMEOUT_S,
+    create_probe_context,
+    open_operator_client,
+    probe_server,
+)
 from livestage.storage.files import LocalFileSystem, lock_directory, write_file_atomically
 from livestage.transport.certificates import (
     AUTHORITY_CERTIFICATE_NAME,
@@ -229,18 +232,17 @@ class Renewal:
         Without the leader's status, return only the leaders that `coordinator_names` name: a leader that the
         fleet file lacks has no known address. A renewal must also work without a leader, as after the expiry.
         """
-        authority = CertificateAuthority.load(self._directory / AUTHORITY_DIRECTORY)
-        endpoints = tuple(coordinator.get_endpoint() for coordinator in self.fleet.coordinators)
         servers: set[_Server] = set()
-        with tempfile.TemporaryDirectory() as directory, suppress(LivestageError):
-            tls = authority.issue_certificate(PROBE_NAME, CertificateRole.OPERATOR, Path(directory))
-            with ApiClient(ClientConfig(tls=tls, coordinators=endpoints), _STATUS_TIMEOUT_S) as client:
+        with (
+            suppress(LivestageError),
+            open_operator_client(self._directory, self.fleet, _STATUS_TIMEOUT_S) as client,
+        ):
+            with suppress(LivestageError):
+                return _select_servers(client.get_status())
+            for name in coordinator_names:
                 with suppress(LivestageError):
-                    return _select_servers(client.get_status())
-                for name in coordinator_names:
-                    with suppress(LivestageError):
-                        if leader := client.get_leader_response(name, PROBE_TIMEOUT_S).leader:
-                            servers.add(_Server(leader, CertificateRole.COORDINATOR, is_live=True))
+                    if leader := client.get_leader_response(name, PROBE_TIMEOUT_S).leader:
+                        servers.add(_Server(leader, CertificateRole.COORDINATOR, is_live=True))
         return servers
 
 

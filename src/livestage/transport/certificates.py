@@ -24,6 +24,7 @@ from livestage.transport.identity import (
     AUTHORITY_NAME_PREFIX,
     CLIENT_ROLES,
     CertificateRole,
+    CertifiedKey,
     get_server_hostname,
 )
 
@@ -136,12 +137,17 @@ class CertificateAuthority:
         role: CertificateRole,
         hosts: Sequence[str] = (),
         lifetime: datetime.timedelta = VALIDITY,
+        requester: CertifiedKey | None = None,
     ) -> x509.Certificate:
+        """A token names the operator's key as its `requester`, and is valid only as long as that key."""
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if role not in _CLIENT_ONLY_ROLES:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         host_names = [_parse_host(host) for host in (get_server_hostname(name, role), *hosts)]
-        subject = x509.Name([*_create_role_name(role), x509.NameAttribute(NameOID.COMMON_NAME, name)])
+        attributes = [*_create_role_name(role), x509.NameAttribute(NameOID.COMMON_NAME, name)]
+        if requester is not None:
+            attributes.append(x509.NameAttribute(NameOID.USER_ID, requester.format_attribute()))
+        subject = x509.Name(attributes)
         return self._sign_certificate(
             _start_certificate(subject, self.certificate.subject, public_key, is_authority=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)

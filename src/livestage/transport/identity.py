@@ -7,12 +7,13 @@ import ssl
 import time
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import TlsConfig
 from livestage.protocol.revocations import (
     format_key_id,
+    get_revoked_name,
     is_before_cutoff,
 )
 
@@ -43,6 +44,33 @@ class Identity(NamedTuple):
     role: CertificateRole
 
 
+class CertifiedKey(NamedTuple):
+    """The values of a certificate that decide whether an entry of a revocation list applies to it."""
+
+    key_id: str
+    start_time: int
+
+    @classmethod
+    def from_certificate(cls, peer_certificate: Mapping[str, Any]) -> Self:
+        name, serial_number = parse_identity(peer_certificate).name, int(peer_certificate["serialNumber"], 16)
+        return cls(
+            format_key_id(name, serial_number), ssl.cert_time_to_seconds(peer_certificate["notBefore"])
+        )
+
+    @property
+    def name(self) -> str:
+        return get_revoked_name(self.key_id)
+
+    def is_revoked(self, entries: Collection[str]) -> bool:
+        if (name := self.name) in entries or self.key_id in entries:
+            return True
+        return any(is_before_cutoff(entry, name, self.start_time) for entry in entries)
+
+    def format_attribute(self) -> str:
+        """Return the text that `find_token_requester` parses."""
+        return f"{self.key_id} {self.start_time}"
+
+
 def get_server_hostname(name: str, role: CertificateRole = CertificateRole.COORDINATOR) -> str:
     """Return the `server_hostname` that only the certificate with this name and role matches."""
     return f"{name}.{role.value}.livestage.internal"
@@ -61,11 +89,14 @@ def parse_identity(peer_certificate: Mapping[str, Any] | None) -> Identity:
 
 def is_certificate_revoked(peer_certificate: Mapping[str, Any], entries: Collection[str]) -> bool:
     """Return whether an entry of a revocation list applies to a verified certificate."""
-    name = parse_identity(peer_certificate).name
-    if name in entries or format_key_id(name, int(peer_certificate["serialNumber"], 16)) in entries:
-        return True
-    start_time = ssl.cert_time_to_seconds(peer_certificate["notBefore"])
-    return any(is_before_cutoff(entry, name, start_time) for entry in entries)
+    return CertifiedKey.from_certificate(peer_certificate).is_revoked(entries)
+
+
+def find_token_requester(peer_certificate: Mapping[str, Any]) -> CertifiedKey | None:
+    """Return the key of the operator that requested a token. Tokens of version 0.5 have none."""
+    attributes = dict(attribute for group in peer_certificate["subject"] for attribute in group)
+    key_id, _, start_time = attributes.get("userId", "").partition(" ")
+    return CertifiedKey(key_id, int(start_time)) if start_time.isdecimal() else None
 
 
 def check_expiry(peer_certificate: Mapping[str, Any], context: ssl.SSLContext) -> None:

@@ -43,6 +43,7 @@ _ERROR_CODES: dict[type[LivestageError], ErrorCode] = {
     errors.NotLeaderError: ErrorCode.NOT_LEADER,
     errors.BackpressureError: ErrorCode.BACKPRESSURE,
     errors.ConflictError: ErrorCode.CONFLICT,
+    errors.ForbiddenError: ErrorCode.FORBIDDEN,
 }
 _HTTP_STATUSES = {
     ErrorCode.INVALID_INPUT: 400,

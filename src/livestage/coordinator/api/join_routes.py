@@ -11,6 +11,7 @@ from aiohttp import web
 from cryptography import x509
 
 from livestage.coordinator.api.http import ApiError, await_callback, create_json_response, parse_json_body
+from livestage.coordinator.api.revocation_watcher import RevocationWatcher
 from livestage.coordinator.errors import ConflictError, NotLeaderError, UnavailableError
 from livestage.coordinator.leader.enrollment import EnrollmentRequest
 from livestage.coordinator.machine import Coordinator
@@ -20,12 +21,15 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.nodes import CoordinatorConfig
 from livestage.protocol.revocations import format_key_id
 from livestage.transport.certificates import CertificateAuthority, compute_serial_number, encode_certificates
-from livestage.transport.identity import CertificateRole, parse_identity
+from livestage.transport.identity import CertificateRole, CertifiedKey, parse_identity
 from livestage.transport.issuer import ISSUER_NAME, decode_public_key, load_issuer
 
 
 class JoinRoutes:
-    def __init__(self, coordinator: Coordinator, config_path: Path | None) -> None:
+    def __init__(
+        self, coordinator: Coordinator, watcher: RevocationWatcher, config_path: Path | None
+    ) -> None:
+        self._watcher = watcher
         self._coordinator = coordinator
         self._config_path = config_path
 
@@ -33,12 +37,13 @@ class JoinRoutes:
         return [web.post("/v1/tokens", self._issue_token), web.post("/v1/join", self._certify_worker)]
 
     async def _issue_token(self, request: web.Request) -> web.Response:
+        requester = CertifiedKey.from_certificate(request.get_extra_info("peercert"))
         body = await parse_json_body(request, api.TokenRequest)
         await await_callback(self._coordinator.confirm_leadership)
         issuer, public_key = self._load_issuer(), decode_public_key(body.public_key)
         name = f"token-{compute_serial_number(public_key) % (1 << 48):012x}"
         lifetime = datetime.timedelta(seconds=body.lifetime_s)
-        certificate = issuer.sign_key(public_key, name, CertificateRole.TOKEN, lifetime=lifetime)
+        certificate = issuer.sign_key(public_key, name, CertificateRole.TOKEN, (), lifetime, requester)
         expiry = f"{certificate.not_valid_after_utc:%Y-%m-%d %H:%M:%S} UTC"
         self._coordinator.context.report_incident(
             "control", f"{request['operator']} issued {name}, which expires on {expiry}"
@@ -69,7 +74,7 @@ class JoinRoutes:
             body.name,
             format_key_id(body.name, compute_serial_number(public_key)),
             sender if is_token else None,
-            is_listed=body.name in (*config.workers, *config.clients),
+            is_listed=body.name in (*config.workers, *config.clients, *self._watcher.list_added_names()),
             renewed_key_id=renewed_key_id,
         )
         await await_callback(partial(self._coordinator.enroll_worker, enrollment))

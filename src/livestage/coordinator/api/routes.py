@@ -290,6 +290,7 @@ class ClusterRoutes:
         check_body_size(request, MAX_BATCH_BYTES)
         self._coordinator.record_submission(query.producer, query.sequence)
         self._check_leadership()
+        sender = request["operator"] if request["role"] is CertificateRole.PRODUCER else None
         size = MAX_BATCH_BYTES if request.content_length is None else request.content_length
         if self._upload_bytes + size > MAX_UPLOAD_BYTES:
             raise BackpressureError(
@@ -301,10 +302,10 @@ class ClusterRoutes:
             try:
                 row_count = await self._validate_batch(payload)
             except InvalidInputError:
-                if (step := await self._find_repeated_step(query, payload)) is None:
+                if (step := await self._find_repeated_step(query, sender, payload)) is None:
                     raise
             else:
-                step = await self._store_batch(query, payload, row_count, read_cursor(payload))
+                step = await self._store_batch(query, sender, payload, row_count, read_cursor(payload))
         finally:
             self._upload_bytes -= size
         return create_json_response(api.SubmitResponse(step))
@@ -320,15 +321,22 @@ class ClusterRoutes:
         return row_count
 
     async def _store_batch(
-        self, query: _BatchQuery, payload: bytes, row_count: int, cursor: str | None = None
+        self,
+        query: _BatchQuery,
+        sender: str | None,
+        payload: bytes,
+        row_count: int,
+        cursor: str | None = None,
     ) -> int:
-        submit = partial(self._coordinator.submit_batch, cursor=cursor, origin=query.get_origin())
+        submit = partial(
+            self._coordinator.submit_batch, cursor=cursor, origin=query.get_origin(), sender=sender
+        )
         try:
             return await await_callback(partial(submit, query.producer, query.sequence, payload, row_count))
         except TrimmedBatchError as error:
             return await find_trimmed_step(self._coordinator, Path(self._config.data_directory), error)
 
-    async def _find_repeated_step(self, query: _BatchQuery, payload: bytes) -> int | None:
+    async def _find_repeated_step(self, query: _BatchQuery, sender: str | None, payload: bytes) -> int | None:
         """Return the step of an invalid batch that was accepted with the schema of an earlier revision."""
         last_sequence: int = await await_callback(
             partial(self._coordinator.get_producer_sequence, query.producer)
@@ -336,7 +344,7 @@ class ClusterRoutes:
         if query.sequence <= last_sequence:  # A repeat stores nothing, and its row count is not used.
             with contextlib.suppress(SequenceConflictError):
                 # Step 0 is the answer for an inherited number, whose digest can be unknown.
-                return await self._store_batch(query, payload, row_count=1) or None
+                return await self._store_batch(query, sender, payload, row_count=1) or None
         return None
 
     async def _read_commits(

@@ -37,6 +37,7 @@ from livestage.transport.event_log import abort_process
 from livestage.transport.identity import (
     TlsContext,
     create_server_context,
+    find_token_requester,
     is_certificate_revoked,
     parse_identity,
 )
@@ -146,6 +147,12 @@ class _RequestGuard:
             if connection.was_authorized and name not in entries:
                 connection.force_close()  # Likewise: the client may already have its reissued key.
             raise ApiError(ErrorCode.FORBIDDEN, f"certificate {name!r} is revoked")
+        if (requester := find_token_requester(certificate)) and requester.is_revoked(entries):
+            raise ApiError(
+                ErrorCode.FORBIDDEN,
+                f"{name} is revoked, with the key of the operator {requester.name!r} that requested it: "
+                "run `livestage token` for a new one",
+            )
         # A browser with an operator's certificate would otherwise send commands for any web page.
         if request.method not in ("GET", "HEAD") and "Origin" in request.headers:
             raise ApiError(ErrorCode.FORBIDDEN, f"{request.method} from a web page is refused")
@@ -186,7 +193,8 @@ async def serve_api(
     application.add_routes(ClusterRoutes(coordinator, config, notifier, probes, validations).list_routes())
     application.add_routes(StartRoutes(coordinator).list_routes())
     application.add_routes(BackupRoutes(coordinator, request_restart).list_routes())
-    application.add_routes(JoinRoutes(coordinator, config_path).list_routes())
+    application.add_routes(JoinRoutes(coordinator, guard.revocations, config_path).list_routes())
+    application.add_routes(guard.revocations.list_routes())
     log_routes = LogRoutes(coordinator, config, keeper)
     application.add_routes(log_routes.list_routes())
     history_routes = HistoryRoutes(coordinator, history, validations)
@@ -214,6 +222,7 @@ async def serve_api(
         for coroutine in (
             accept_connections(create_listener(address, config.listen_host), context, accept_connection),
             guard.revocations.watch_revocations(),
+            guard.revocations.repeat_key_probes(),
             probes.repeat_probes(),
             recorder.record_events(),
             history_routes.record_curve(),

@@ -35,6 +35,8 @@ from livestage.storage import log_format
 
 MAX_PENDING_CONTROLS = 256
 MAX_REVOKED_COUNT = 2048
+MAX_OBSOLETE_KEY_BYTES = 256 << 10
+"""With the revoked entries, so that the settings fit a transaction, and the list fits a message."""
 _CONTROL_MESSAGES = {
     ControlKind.PAUSE: "An operator paused training before step {step}",
     ControlKind.RESUME: "An operator resumed training at step {step}",
@@ -194,10 +196,30 @@ class Controls:
                 if added := sorted(set(names).difference(self._state.settings.revoked)):
                     message = f"An operator revoked {format_names(added)}"
                     draft.on_applied.append(partial(self._context.report_incident, "control", message))
-                add_settings(draft, self._state, revoked=revoked)
+                joined_keys, entries = self._state.settings.joined_keys, set(revoked)
+                valid_keys = {name: key for name, key in joined_keys.items() if key not in entries}
+                add_settings(draft, self._state, revoked=revoked, joined_keys=valid_keys)
             draft.on_applied.append(lambda: callback(error))
 
         self._commands.append(add_revocation)
+
+    def request_obsolete_keys(
+        self, replaced: tuple[str, ...], removed: tuple[str, ...], callback: ResultCallback[None]
+    ) -> None:
+        """Store keys that this or a later leader must revoke."""
+
+        def add_keys(draft: Draft) -> None:
+            settings, error = self._state.settings, None
+            size = sum(map(len, (*{*settings.revoked, *replaced, *removed}, *replaced, *removed)))
+            if size > MAX_OBSOLETE_KEY_BYTES:
+                error = InvalidInputError(
+                    f"the revoked and obsolete keys take {size} bytes; the limit is {MAX_OBSOLETE_KEY_BYTES}"
+                )
+            elif (replaced, removed) != (settings.replaced_keys, settings.removed_keys):
+                add_settings(draft, self._state, replaced_keys=replaced, removed_keys=removed)
+            draft.on_applied.append(lambda: callback(error))
+
+        self._commands.append(add_keys)
 
     def request_trim(self, step: int, callback: Callable[[str | None], None]) -> None:
         """Pass `None` once it is stored that no rollback discards `step`, and otherwise the refusal."""

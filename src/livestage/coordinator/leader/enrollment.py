@@ -66,16 +66,16 @@ def _find_refusal(request: EnrollmentRequest, leader: Leader) -> str | None:
         return None
     if context.coordinator_set.find_endpoint(name) is not None:
         return "a coordinator has it"
+    if request.renewed_key_id is not None and previous is not None:  # `is_listed` can be outdated.
+        return None if previous == request.renewed_key_id else "a renewal has already given it another key"
     has_unknown_key = request.token and worker and name not in map(get_revoked_name, settings.revoked)
     if request.is_listed or (previous is None and has_unknown_key):
         return (
             "a worker or client of the fleet file has it. Choose another name, or remove it with "
-            "`livestage init --update`, and copy coordinator.toml and obsolete-keys.toml to each coordinator"
+            "`livestage init --update`, and copy coordinator.toml to each coordinator"
         )
     if request.token and (name in leader.fleet.registrations or (worker is not None and worker.is_live)):
         return "a live worker has it. Stop that worker, or choose another name"
-    if request.renewed_key_id is not None and previous is not None:
-        return None if previous == request.renewed_key_id else "a renewal has already given it another key"
     if previous is not None and len(settings.revoked) >= MAX_REVOKED_COUNT:
         return f"it has joined before, and {MAX_REVOKED_COUNT} keys are revoked, the limit. Choose a new name"
     if previous is None and len(settings.joined_keys.keys() - set(settings.revoked)) >= MAX_WORKER_COUNT:

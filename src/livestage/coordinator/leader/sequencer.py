@@ -16,6 +16,7 @@ from livestage.coordinator.context import Context
 from livestage.coordinator.errors import (
     BackpressureError,
     ConflictError,
+    ForbiddenError,
     ResultCallback,
     SequenceConflictError,
     TrimmedBatchError,
@@ -36,6 +37,7 @@ from livestage.protocol.metadata import MAX_TRANSACTION_BYTES
 from livestage.protocol.origins import ImportedSource, Origin
 from livestage.protocol.records import EMPTY_BATCH, BatchRecord, CommitRecord
 from livestage.protocol.replication import BatchStored, FetchBatch, StoreBatch
+from livestage.protocol.revocations import get_revoked_name
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.log import LogEntry
 from livestage.storage.log_spool import find_last_consecutive_step
@@ -105,6 +107,8 @@ class Sequencer:
         """In step order. Those after the tail wait for their transaction."""
         self._last_batches = dict(state.producers)
         """Like `state.producers`, with the batches that wait."""
+        self._owners = dict(state.producer_owners)
+        """Likewise for `state.producer_owners`."""
         self._last_step = state.tail
         self._is_step_reserved = False
         """The only batch that waits is the empty one of a pending rollback, whose commit stores it."""
@@ -120,12 +124,23 @@ class Sequencer:
         cursor: str | None,
         origin: Origin | None,
         callback: ResultCallback[int],
+        sender: str | None = None,
     ) -> None:
-        """A batch with an `origin` is imported, so its cursor is another producer's and is not stored."""
+        """A batch with an `origin` is imported, so its cursor is another producer's and is not stored.
+
+        `sender` is the name of a certificate with the role `producer`. The first one becomes the owner.
+        """
         batch_digest = compute_secure_digest(payload)
         last = self._last_batches.get(producer)
         last_sequence = last.sequence if last else 0
-        if self._inheritances:
+        if (owner := self._find_other_owner(producer, sender)) is not None:
+            callback(
+                ForbiddenError(
+                    f"producer {producer!r} belongs to certificate {owner!r}, not to {sender!r}. Use that "
+                    f"certificate or another name, or remove {owner!r} with `livestage init --update`"
+                )
+            )
+        elif self._inheritances:
             callback(BackpressureError("a predecessor job's sequence numbers are being stored"))
         elif last is not None and sequence <= last_sequence:
             self._restore_batch(batch_digest, payload)
@@ -149,6 +164,8 @@ class Sequencer:
         else:
             source = producer if origin is None else ImportedSource(producer, origin)
             record = BatchRecord(self._last_step + 1, batch_digest, row_count, source, sequence)
+            if sender is not None:
+                self._owners[producer] = sender
             self._append_batch(record, payload, [callback], cursor if origin is None else None)
 
     def submit_logged_batch(self, producer: str, entry: LogEntry) -> bool:
@@ -262,8 +279,9 @@ class Sequencer:
                 draft.puts[schema.BACKLOG_TIME_KEY] = encode_value(self._context.environment.get_unix_time())
             draft.puts[get_step_key(schema.BATCH_PREFIX, step)] = encode_value(batch.record)
             producer_key = schema.get_producer_key(batch.record.producer)
-            draft.puts[producer_key] = schema.encode_producer(batch.record, batch.cursor)
-            draft.on_applied.append(self._create_acknowledgement(batch))
+            owner = self._owners.get(batch.record.producer)
+            draft.puts[producer_key] = schema.encode_producer(batch.record, batch.cursor, owner)
+            draft.on_applied.append(self._create_acknowledgement(batch, owner))
 
     def add_archived_records(self, draft: Draft) -> None:
         """Delete the commit records that a majority has in its logs or spools, except the newest of them."""
@@ -289,6 +307,14 @@ class Sequencer:
                 del self._state.commits[deleted_step]
 
         draft.on_applied.append(forget_records)
+
+    def _find_other_owner(self, producer: str, sender: str | None) -> str | None:
+        """Return the owner of `producer`, unless that is `sender`, or is revoked or removed."""
+        if sender is None or (owner := self._owners.get(producer, sender)) == sender:
+            return None
+        settings = self._state.settings
+        removed_names = self._context.removed_names.union(map(get_revoked_name, settings.removed_keys))
+        return None if owner in removed_names or owner in settings.revoked else owner
 
     def _is_retraining_producer(self, producer: str) -> bool:
         retraining = self._state.settings.retraining
@@ -361,7 +387,9 @@ class Sequencer:
                 inherited.get(name, InheritedProducer()), predecessor_sequences=sequences
             )
         puts = {
-            schema.get_producer_key(name): schema.encode_producer(batch, inheritance.cursors.get(name))
+            schema.get_producer_key(name): schema.encode_producer(
+                batch, inheritance.cursors.get(name), state.producer_owners.get(name)
+            )
             for name, batch in batches.items()
         }
         puts[schema.PREDECESSORS_KEY] = encode_value(job_ids)
@@ -388,8 +416,10 @@ class Sequencer:
 
         draft.on_applied.append(apply_inheritance)
 
-    def _create_acknowledgement(self, batch: _Replication) -> Callable[[], None]:
+    def _create_acknowledgement(self, batch: _Replication, owner: str | None = None) -> Callable[[], None]:
         def acknowledge() -> None:
+            if owner is not None:
+                self._state.producer_owners[batch.record.producer] = owner
             self._state.batches[batch.record.step] = batch.record
             self._state.set_last_batch(batch.record, batch.cursor)
             callbacks, batch.callbacks = batch.callbacks, []
