@@ -40,3 +40,12 @@ The holders at the deadline in the simulator, for two seeds, with copies of 12 s
 **Wrong guesses.** Choosing the limit anew in each tick from the learners' own estimates oscillated, since those trail a change by 3 s, and lost the stage with 30 s of notice.
 Detecting a shared link by the speedup of the copy that runs alone lost it too: the first copy starts before the others, so its earlier rate is already that of a copy alone.
 Any such test also defers the other copies for 2 s, which is more than the slack of a notice that barely fits. The limit therefore starts only below half of a handoff of slack.
+
+## Not solved
+
+**Jitter of over a second.** With round trips between 0.2 and 1.5 s, a copy gets under 1% of a 10 Mbps link in the link model. A target delay of twice the jitter gave 20 to 42%.
+Four times gave 85 to 92%, but with a queue of 0.9 to 1.5 s, which exceeds the 1 s after which a worker is not live. Neither was adopted.
+
+**Steps of 25 s, a copy of 12 s and 60 s of notice.** If a commit follows the notice by 2 s, the learner starts the next step at 14 s at the earliest, and ends the two next at 39 and 64 s.
+With stalls of at most 5 s, those steps commit by 32 and 62 s. So the second needs the leaver's vote, and the learner has it only after the deadline. A copy of the later version ends at 39 s too.
+No schedule meets both limits. One that only keeps the stall limit, and releases the leaver late, was not built.

@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -53,6 +54,16 @@ def test_node_that_has_just_failed_makes_its_peers_unsafe_to_stop(cluster):
     assert not read_json("safe-to-stop", other, cluster=cluster, exit_code=3)["is_safe"]
     member.send_signal(signal.SIGCONT)
     run_command("safe-to-stop", other, "--wait", "30", cluster=cluster)
+
+
+def test_only_one_of_two_overlapping_callers_may_stop_a_coordinator(cluster):
+    nodes = [name for name in cluster.coordinator_names if name != cluster.get_leader()]
+    for node in nodes:
+        run_command("safe-to-stop", node, "--wait", "30", cluster=cluster)
+    with ThreadPoolExecutor() as pool:
+        assessments = list(pool.map(lambda node: cluster.client.assess_stop([node]), nodes))
+    (refusal,) = (assessment for assessment in assessments if not assessment.is_safe)
+    assert "Another caller" in refusal.reasons[0]
 
 
 def test_check_fails_while_two_of_three_coordinators_are_down(cluster):

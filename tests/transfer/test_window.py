@@ -63,6 +63,13 @@ def test_jitter_does_not_starve_a_copy(jitter_s, min_share):
     assert share > min_share
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="jitter above 0.1 s counts as a queue")
+def test_urgent_copy_fills_a_link_with_a_second_of_jitter():
+    generator = random.Random(1)
+    share, _ = measure_copy(10e6 / 8, lambda _: generator.uniform(0.2, 1.5), 30, 60, ReadPriority.CRITICAL)
+    assert share > 0.75
+
+
 @pytest.mark.parametrize("priority", list(ReadPriority))
 @pytest.mark.parametrize("round_trip_s", [0.025, 0.07, 0.15])
 def test_copy_regains_its_rate_after_the_route_has_become_longer(round_trip_s, priority):

@@ -15,6 +15,20 @@ STORE_PREFIX = "etcd/"
 """A name without a prefix means the host: its coordinator and its etcd member have the same name."""
 
 
+class StopApprovals:
+    """A caller stops its nodes only after the answer, so no probe of an overlapping request shows that."""
+
+    def __init__(self) -> None:
+        self._approval_times: dict[str, float] = {}
+
+    def list_nodes(self, request_time: float) -> list[str]:
+        """Return the nodes whose stop was approved after `request_time`."""
+        return sorted(node for node, time in self._approval_times.items() if time > request_time)
+
+    def record_approval(self, nodes: Sequence[str], now: float) -> None:
+        self._approval_times |= dict.fromkeys(nodes, now)
+
+
 def assess_stop(
     facts: ClusterFacts, nodes: Sequence[str], problems: Mapping[str, str] | None = None
 ) -> StopAssessment:

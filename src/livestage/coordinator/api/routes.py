@@ -39,7 +39,7 @@ from livestage.coordinator.errors import (
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.members import DrainKind
 from livestage.coordinator.readiness import MAX_EVIDENCE_WAIT_S, PROBE_OVERDUE_S
-from livestage.coordinator.stop_safety import assess_stop
+from livestage.coordinator.stop_safety import StopApprovals, assess_stop
 from livestage.coordinator.stores.etcd_gateway import validate_endpoints
 from livestage.coordinator.stores.etcd_members import MAX_PROBE_DURATION_S
 from livestage.coordinator.stores.event_history import ValidationHistory
@@ -123,6 +123,7 @@ class ClusterRoutes:
         self._probes = probes
         self._validations = validations
         self._sampler = StatusSampler(coordinator.get_status)
+        self._stop_approvals = StopApprovals()
         self._upload_bytes = 0
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -226,7 +227,7 @@ class ClusterRoutes:
         """The answer counts only on nodes that passed a readiness probe after the request arrived."""
         nodes = (await parse_json_body(request, api.NodesRequest)).nodes
         self._check_leadership()
-        term = self._coordinator.get_term()
+        term, request_time = self._coordinator.get_term(), time.monotonic()
         evidence, deadline = self._coordinator.request_evidence(nodes), time.monotonic() + MAX_EVIDENCE_WAIT_S
         unheard: dict[str, tuple[str, ...]] = {}
         if evidence.has_only_workers:
@@ -245,12 +246,17 @@ class ClusterRoutes:
                 for item in status.store_members
             )
             facts = replace(status, store_members=members)
-            assessment = assess_stop(facts, nodes, evidence.find_problems())
-            if assessment.is_safe == assess_stop(facts, nodes).is_safe or time.monotonic() > deadline:
+            stopped = [*nodes, *(approved := self._stop_approvals.list_nodes(request_time))]
+            assessment = assess_stop(facts, stopped, evidence.find_problems())
+            if assessment.is_safe == assess_stop(facts, stopped).is_safe or time.monotonic() > deadline:
                 break
             await asyncio.sleep(TIMEOUTS.lag_s)
         if assessment.is_safe:
+            self._stop_approvals.record_approval(nodes, time.monotonic())
             await await_callback(self._coordinator.confirm_with_majority)
+        elif approved:
+            reason = f"Another caller has just been allowed to stop {', '.join(approved)}."
+            assessment = replace(assessment, reasons=(reason, *assessment.reasons))
         return create_json_response(assessment)
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
