@@ -159,18 +159,15 @@ def test_rerun_ends_when_a_stage_is_lost() -> None:
 
 
 def test_healthy_stage_drains_while_one_stage_is_lost_and_another_lags() -> None:
-    settings = replace(SHARDED, server_count=20, checkpoint_interval_steps=1000)
-    with create_simulation(settings=settings) as simulation:
-        cluster, history, scheduler = simulation.cluster, simulation.history, simulation.scheduler
-        simulation.warm_up()
-        lost, (*crashed, survivor), healthy = map(cluster.get_holders, range(3))
-        survivor.process.pause()
-        head = history.head
-        wait_for_setup(simulation, lambda: history.head >= head + 3, "three commits")
-        for node in crashed + lost:
+    with create_simulation(settings=replace(SHARDED, checkpoint_interval_steps=1000)) as simulation:
+        cluster, scheduler = simulation.cluster, simulation.scheduler
+        leave_lagging_survivor(simulation, 1, 0, has_power_loss=False)
+        lost, healthy = simulation.get_running_holders(0), simulation.get_running_holders(2)
+        cluster.start_stopped_nodes()
+        for node in lost:
             cluster.kill_node(node)
-        survivor.process.resume()
         scheduler.run_for(15)
+        assert not scheduler.coverage["state_rewound"]
         simulation.operator.drain_workers([node.name for node in healthy], 40)
         assert scheduler.run_until(lambda: are_released(simulation, healthy), 40)
         for node in lost:
