@@ -30,12 +30,14 @@ The holders at the deadline in the simulator, for two seeds, with copies of 12 s
 |---|---|---|---|---|---|
 | One | 4, 2 | 16 and 18 | 1, 1 | 0, 0 | 1, 1 |
 | One | 4, 2 | 40 | 1, 1 | 2, 2 | 2, 2 |
-| One | 4, 2 | 55 | 3, 2 | 2, 1 | 2, 1 |
+| One | 4, 2 | 55 | 3, 2 | 2, 1 | 1, 1 |
 | One | 5, 1 | 20 | 1, 1 | 1, 0 | 1, 1 |
-| One | 5, 1 | 55 | 1, 1 | 3, 4 | 5, 4 |
+| One | 5, 1 | 55 | 1, 1 | 3, 4 | 4, 4 |
 | Separate | 5, 1 | 14 | 1, 1 | 1, 1 | 1, 1 |
-| Separate | 5, 1 | 15 | 1, 1 | 3, 2 | 3, 2 |
+| Separate | 5, 1 | 15 | 1, 1 | 3, 2 | 2, 2 |
 | Separate | 4, 2 | 15 | 1, 1 | 1, 4 | 1, 4 |
+
+No case lost its stage. Four holders with 55 s fare worse than before, although two copies would fit. The cause was not traced.
 
 **Wrong guesses.** Choosing the limit anew in each tick from the learners' own estimates oscillated, since those trail a change by 3 s, and lost the stage with 30 s of notice.
 Detecting a shared link by the speedup of the copy that runs alone lost it too: the first copy starts before the others, so its earlier rate is already that of a copy alone.
