@@ -38,3 +38,11 @@ Workers would have to convert, each reading its tensors from the old stages' hol
 - An executor's template ends with the thread that started it. The first converter started it in a pool's thread, and lost it between the two conversions.
 - Message bounds clamped the 62-bit attempt ID in a worker's report, so no image ever counted as synced.
 - A worker compared `max_disk_mb` only with the first manifest, so nothing refused a split into larger stages.
+
+## In the simulator
+
+The first release of splits had no simulated runs, and [lost a stage](bugs/restart-after-split-loses-stage.md) in the milliseconds after the commit. Random faults rarely land there,
+so the profiles `splits`, `joins` and `backups` draw a phase and a victim for each command, and half of their runs add the other faults. With that fix removed, 6 of the first 60 seeds of `splits` violate P1.
+The checker counts the disks with each new stage until the next commit, so it also sees the loss of one of the two copies.
+
+A backup runs the real `create_backup`, whose client blocks by running the scheduler. A port to callbacks would have tested the port. No restore is simulated, since its installation is in the HTTP API.

@@ -112,3 +112,19 @@ def test_unsafe_change_is_refused_and_an_unfinished_one_can_be_undone(tmp_path):
             change_coordinators(cluster)
         status = cluster.client.get_status()
         assert len(status.voters) == len(status.coordinators) == 3
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
+def test_restore_keeps_a_change_that_was_made_on_the_empty_disks(tmp_path):
+    with LocalCluster(tmp_path, create_job(), 2, store="etcd") as cluster:
+        commit_batches(cluster.client, 2)
+        run_command("backup", tmp_path / "backups", cluster=cluster)
+        cluster.restart_with_empty_disks()
+        *names, removed_name = cluster.coordinator_names
+        wait_for_coordinators(cluster, {*names, removed_name})
+        cluster.kill_node(removed_name)
+        edit_fleet(cluster, removed_name)
+        change_coordinators(cluster)
+        run_command("restore", tmp_path / "backups", cluster=cluster)
+        assert commit_batches(cluster.client, 1) == 3
+        assert {item.name for item in cluster.client.get_status().coordinators} == set(names)

@@ -190,8 +190,7 @@ def _select_upload_targets(backup: Backup, reports: Reports) -> list[str]:
 
 def _check_unlisted_coordinators(client: Client, backup: Backup, reports: Reports) -> None:
     """The job gets the client's coordinators. Another that is known was removed, unless it still answers."""
-    stored = schema.decode_value(backup.values, schema.COORDINATORS_KEY, CoordinatorSet, CoordinatorSet())
-    known = {*stored.endpoints}.union(*(report.coordinators for report in reports.values()))
+    known = {endpoint for item in _list_coordinator_sets(backup, reports) for endpoint in item.endpoints}
     running_names = set()
     for endpoint in (endpoint for endpoint in known if endpoint.name not in reports):
         config = replace(client.config, coordinators=(endpoint,))
@@ -273,17 +272,7 @@ def _create_values(client: Client, backup: Backup, reports: Reports, revoked: se
         _merge_credentials(state.settings, reports, revoked), backup=backup.record, base_step=base_step
     )
     values[schema.SETTINGS_KEY] = schema.encode_value(settings)
-    endpoints = client.config.coordinators
-    if schema.COORDINATORS_KEY in values or any(
-        {*item.coordinators} != {*endpoints} for item in reports.values()
-    ):
-        stored = schema.decode_value(values, schema.COORDINATORS_KEY, CoordinatorSet, CoordinatorSet())
-        coordinator_set = replace(
-            CoordinatorSet.from_config(endpoints),
-            version=stored.version + 1,
-            # An earlier coordinator's configuration still lists the removed etcd members.
-            store_endpoints=stored.store_endpoints if {*stored.endpoints} == {*endpoints} else (),
-        )
+    if (coordinator_set := _create_coordinator_set(client, backup, reports)) is not None:
         values[schema.COORDINATORS_KEY] = schema.encode_value(coordinator_set)
     positions = sorted({item.position for report in reports.values() for item in report.empty_witnesses})
     lineage = schema.decode_lineage(values).add_abandoned_terms(
@@ -291,6 +280,25 @@ def _create_values(client: Client, backup: Backup, reports: Reports, revoked: se
     )
     values[schema.TRANSACTION_KEY] = schema.encode_value(add_checksum(lineage, hash_entries(values)))
     return values
+
+
+def _list_coordinator_sets(backup: Backup, reports: Reports) -> list[CoordinatorSet]:
+    """Return those of the running coordinators, and last the backup's, if it has one."""
+    stored = schema.decode_value(backup.values, schema.COORDINATORS_KEY, CoordinatorSet, CoordinatorSet())
+    return [*(report.coordinator_set for report in reports.values()), *([stored] if stored.version else ())]
+
+
+def _create_coordinator_set(client: Client, backup: Backup, reports: Reports) -> CoordinatorSet | None:
+    """Return the client's coordinators, or `None` if each node's own configuration lists exactly those."""
+    endpoints, known_sets = client.config.coordinators, _list_coordinator_sets(backup, reports)
+    equal_sets = [item for item in known_sets if {*item.endpoints} == {*endpoints}]
+    if not (version := max(item.version for item in known_sets)) and equal_sets == known_sets:
+        return None
+    # An earlier coordinator's configuration still lists the removed etcd members.
+    store_endpoints = next((item.store_endpoints for item in equal_sets if item.store_endpoints), ())
+    return replace(
+        CoordinatorSet.from_config(endpoints), version=version + 1, store_endpoints=store_endpoints
+    )
 
 
 def _merge_credentials(settings: schema.Settings, reports: Reports, revoked: set[str]) -> schema.Settings:

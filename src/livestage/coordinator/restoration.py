@@ -69,7 +69,7 @@ def assess_restore(context: Context, node: Node, values: dict[str, bytes]) -> Re
             {item for item in (*own_witnesses, *witnesses.values()) if not lineage.is_authentic(item)}
             - {NO_WITNESS}
         ),
-        coordinators=context.coordinator_set.endpoints,
+        coordinator_set=context.coordinator_set,
         joined_keys=state.settings.joined_keys,
         revoked=tuple(sorted(revoked.union(state.settings.revoked, node.revocations.enforced.entries))),
     )

@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from livestage.protocol.nodes import CoordinatorEndpoint
+from livestage.protocol.coordinator_set import CoordinatorSet
 from livestage.protocol.witness import Position, Witness
 
 MAX_STATE_BYTES = 64 << 20
@@ -58,7 +58,7 @@ class RestoreReport(Struct, frozen=True, kw_only=True):
     """Those whose witnesses it has compared."""
     empty_witnesses: tuple[Witness, ...]
     """Of jobs without a batch, which a fleet starts on empty disks."""
-    coordinators: tuple[CoordinatorEndpoint, ...]
+    coordinator_set: CoordinatorSet
     joined_keys: dict[str, str]
     revoked: tuple[str, ...]
     """Those of its job's settings, as `joined_keys`, and those that workers have from the backup's job."""
