@@ -118,6 +118,21 @@ def test_malformed_first_record_is_one_invalid_row(driver):
     assert driver.list_indices() == list(range(5))
 
 
+@for_sources([".csv", ".csv.gz", "s3.csv", "pipe.csv"])
+def test_open_quote_before_valid_rows_stops_the_feed(driver):
+    """Skipping it would need a guess, since a cell can have several lines."""
+    driver.append_records(create_records(0, 5))
+    driver.run_feed(on_invalid="skip")
+    driver.append_records([b'5,"10', *create_records(6, 20)])
+    for run_feed in (driver.follow_source, driver.run_feed):
+        with pytest.raises(InvalidInputError, match="line 7: a quoted cell has no closing quote"):
+            run_feed()
+    driver.records[5:6] = create_records(5, 6)
+    driver.append_records([])
+    driver.run_feed()
+    assert driver.list_indices() == list(range(20))
+
+
 @for_sources(ALL)
 def test_nan_is_a_gap(driver):
     records = [record | {"value": record["value"] % 7} for record in create_records(0, 60)]

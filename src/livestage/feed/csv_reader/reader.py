@@ -26,8 +26,11 @@ from livestage.feed.csv_reader.records import (
 )
 from livestage.feed.notices import Notices
 from livestage.feed.rows import RejectedRow, Rows
-from livestage.feed.schema import Layout, Schema, SchemaError, UnknownHeaderError
+from livestage.feed.schema import Layout, Schema, SchemaError, UnknownHeaderError, format_setting
 from livestage.protocol.errors import InvalidInputError
+
+MAX_QUOTED_ROW_COUNT = 8
+"""An open quote waits for its end, unless this many valid rows follow its line."""
 
 
 class Table(NamedTuple):
@@ -94,6 +97,7 @@ class CsvReader:
             name, line_number, cause, _ = self._malformed_rows[0]
             raise SchemaError(f"{name}, line {line_number}: {cause}", SKIP_INVALID)
         self._report_rejected(self._malformed_rows)
+        self._check_open_quote()
         return parts
 
     def split_tables(self, data: bytes, is_end: bool) -> Iterator[Table]:
@@ -129,6 +133,22 @@ class CsvReader:
     def has_partial_line(self) -> bool:
         """Whether an unterminated line or an open quote waits for more bytes."""
         return bool(self._text if self.header else self._text.rpartition("\n")[2])
+
+    def _check_open_quote(self) -> None:
+        """A writer that is killed within a quoted cell would otherwise withhold all its later rows."""
+        lines = self._text.split("\n", MAX_QUOTED_ROW_COUNT + 1)[1:-1]
+        if len(lines) < MAX_QUOTED_ROW_COUNT or self._has_records or self._schema.has_multiline_cells:
+            return
+        if (layout := self._find_layout(self.header or ())) is None:
+            return
+        records, _ = split_records(self._source_name, "\n".join([*lines, ""]), self._delimiter)
+        converter = TableConverter(self._source_name, self._schema, layout, self.header or (), records)
+        if converter.mark_data_rows().sum() == MAX_QUOTED_ROW_COUNT:
+            raise SchemaError(
+                f"{self._source_name}, line {self.line_count + 1}: a quoted cell has no closing quote, and "
+                "valid rows follow. Correct the line, unless they are the cell's text",
+                format_setting("has_multiline_cells", True),
+            )
 
     def _remove_malformed(self, records: Records) -> Records:
         is_malformed = to_numpy(pc.starts_with(records.texts, MALFORMED_PREFIX))
