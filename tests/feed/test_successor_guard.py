@@ -11,7 +11,14 @@ from livestage.cli.feed import PRODUCER_SUFFIXES, check_resubmission
 from livestage.protocol.errors import InvalidInputError
 
 
-def is_feed_accepted(state_directory, predecessor_ids, last_sequence, name="feed-a.sqlite"):
+def is_feed_accepted(
+    state_directory,
+    predecessor_ids,
+    last_sequence,
+    name="feed-a.sqlite",
+    export_step=msgspec.UNSET,
+    is_producer_stated=False,
+):
     (state_directory / "old").mkdir()
     (state_directory / "old" / name).touch()
     client = mock.Mock()
@@ -22,10 +29,10 @@ def is_feed_accepted(state_directory, predecessor_ids, last_sequence, name="feed
         job_id="new",
         config=SimpleNamespace(initial_snapshot="resized.safetensors"),
         initial_snapshot_digests=msgspec.UNSET,
-        initial_snapshot_step=msgspec.UNSET,
+        initial_snapshot_step=export_step,
     )
     with contextlib.suppress(InvalidInputError):
-        check_resubmission(client, manifest, state_directory, "feed-a", False)
+        check_resubmission(client, manifest, state_directory, "feed-a", is_producer_stated)
         return True
     return False
 
@@ -42,3 +49,8 @@ def test_successor_from_weights_without_metadata_refuses_the_old_producer(tmp_pa
 
 def test_job_from_weights_without_metadata_accepts_a_producer_that_no_other_job_had(tmp_path):
     assert is_feed_accepted(tmp_path, [], 0, "feed-b.sqlite")
+
+
+@pytest.mark.parametrize("is_stated", [False, True])
+def test_successor_from_a_weights_only_export_needs_a_stated_producer_without_its_state(tmp_path, is_stated):
+    assert is_feed_accepted(tmp_path, [], 0, "feed-b.sqlite", 42, is_stated) == is_stated

@@ -137,7 +137,7 @@ def check_resubmission(
     """Until `log resubmit` has finished, a successor does not know which rows its snapshot was trained on.
 
     It then accepts only a stated producer that no other job had, which declares that the input is new. A job
-    from other weights need not be a successor, so there the producer need not be stated.
+    from weights that are no export need not be a successor, so there the producer need not be stated.
     """
     is_export = bool(manifest.initial_snapshot_digests) or manifest.initial_snapshot_step is not msgspec.UNSET
     if not is_export and manifest.config.initial_snapshot is None:
@@ -155,7 +155,7 @@ def check_resubmission(
         for suffix in PRODUCER_SUFFIXES
         for path in state_directory.glob(f"*/{producer}{suffix}")
     )
-    is_new_input = not is_in_other_job and (is_producer_stated or not manifest.initial_snapshot_digests)
+    is_new_input = not is_in_other_job and (is_producer_stated or not is_export)
     if not is_new_input and not last_sequence:
         raise InvalidInputError(
             f"this job continues another job's state, and producer {producer!r} may have fed these rows "
