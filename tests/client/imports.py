@@ -76,3 +76,13 @@ def check_refusal(job, directories, message=""):
     with pytest.raises(InvalidInputError, match=f"{message}.*--submit-unknown"):
         run_carry_over(job, directories, is_loss_accepted=True)
     assert job.producers == producers
+
+
+def run_confirming_repeats(job, directories):
+    """Answer that equal bytes under another origin are meant to repeat. Any other refusal is raised."""
+    try:
+        return run_carry_over(job, directories)
+    except InvalidInputError as error:
+        if "another producer or sequence number" not in str(error) or ". Also, " in str(error):
+            raise
+    return [run_carry_over(job, [path], submitted_ranges=ALL_STEPS) for path in directories][-1]

@@ -25,6 +25,7 @@ from tests.client.imports import (
     get_sequences,
     list_numbers,
     run_carry_over,
+    run_confirming_repeats,
     run_with_interruption,
     use_fast_files,
 )
@@ -77,7 +78,7 @@ def test_carry_over_submits_the_rest_of_a_trimmed_log_and_reports_the_loss(tmp_p
     own.first_step, other.first_step = 5 if is_own_log_trimmed else 1, 13
     directories = [other.write_directory(tmp_path / "other")]
     for expected_count in (4, 0):
-        result = run_carry_over(own, directories)
+        result = run_confirming_repeats(own, directories)
         assert result.batch_count == expected_count
         assert result.losses == ["the abandoned log is trimmed, and lacks the batches before step 13"]
     assert list_numbers(own) == [*range(1, 7), 13, 14, 6, 15] and own.get_last_sequence("a") == 16
@@ -135,16 +136,18 @@ def test_carry_over_submits_batches_whose_bytes_another_producer_has_submitted(
     if is_trimmed:
         own.write_index(tmp_path / "own")
         own.first_step = 9
-    assert [run_carry_over(own, directories).batch_count for _ in range(2)] == [2, 0]
+    assert [run_confirming_repeats(own, directories).batch_count for _ in range(2)] == [2, 0]
     assert list_numbers(own) == [1, 2, *range(1, 9), 1, 2]
 
 
-def test_carry_over_names_the_submitted_steps_that_equal_batches_of_another_producer(tmp_path):
+@pytest.mark.parametrize("producer", ["a", "b"])
+def test_carry_over_refuses_data_that_was_fed_again_under_another_origin(tmp_path, producer):
     own = add_batches(JobModel("job"), [1])
     directories = [add_batches(own.fork_history(2), [2, 2, 3, 4]).write_directory(tmp_path / "other")]
-    add_batches(add_batches(own, [2]), [3], "b")
-    results = [run_carry_over(own, directories) for _ in range(2)]
-    assert [(result.batch_count, result.duplicate_steps) for result in results] == [(3, [4]), (0, [])]
+    add_batches(add_batches(own, [2]), [3], producer)
+    check_refusal(own, directories, "of step 4 have the bytes")
+    counts = [run_carry_over(own, directories, submitted_ranges=NO_STEPS).batch_count for _ in range(2)]
+    assert counts == [2, 0] and list_numbers(own) == [1, 2, 3, 2, 4]
 
 
 @pytest.mark.parametrize("own_numbers", [[], [100]])
@@ -194,8 +197,8 @@ def test_interruption_and_repeat_do_not_change_a_carry_over_of_equal_batches(tmp
         for job in (own, other):
             job.run_random_operations(generator, generator.randrange(40))
         directories = [other.write_directory(tmp_path / str(seed))]
-        run_carry_over(expected := copy.deepcopy(own), directories)
-        run_with_interruption(own, generator, partial(run_carry_over, own, directories))
+        run_confirming_repeats(expected := copy.deepcopy(own), directories)
+        run_with_interruption(own, generator, partial(run_confirming_repeats, own, directories))
         assert run_carry_over(own, directories).batch_count == 0, seed
         assert sorted(own.payloads) == sorted(expected.payloads), seed
 
@@ -215,7 +218,7 @@ def test_carry_over_submits_a_batch_that_equals_a_renumbered_one_of_another_hist
     for producer in own_producers:
         add_batches(own, [2], producer)
     for index, directory in enumerate(directories * 2):
-        result = run_carry_over(own, [directory])
+        result = run_confirming_repeats(own, [directory])
         assert (result.batch_count, result.losses) == (int(index < 2), [])
         if is_trimmed:
             add_batches(own, range(8), "c").write_index(tmp_path / str(index))
@@ -230,7 +233,7 @@ def test_batch_keeps_its_first_producer_through_two_carry_overs(tmp_path, own_pr
     assert run_carry_over(second, directories).batch_count == 1
     directories.insert(0, second.write_directory(tmp_path / "second"))
     add_batches(add_batches(own, [100], own_producer), [2], "c")
-    counts = [run_carry_over(own, [directory]).batch_count for directory in directories * 2]
+    counts = [run_confirming_repeats(own, [directory]).batch_count for directory in directories * 2]
     assert counts == [1 + expected_count, 0, 0, 0]
 
 
@@ -249,7 +252,7 @@ def test_carry_over_of_many_histories_has_each_origin_once(tmp_path):
                 job.commit_rollback(1, range(2, job.head + 1), is_old_release=False)
         own, *others = jobs
         directories = [other.write_directory(tmp_path / f"{seed}-{i}") for i, other in enumerate(others)]
-        run_with_interruption(own, generator, partial(run_carry_over, own, directories))
+        run_with_interruption(own, generator, partial(run_confirming_repeats, own, directories))
         assert run_carry_over(own, directories).batch_count == 0, seed
         assert sorted(list_numbers(own)[1:]) == sorted(number for number, _, _ in expected), seed
 
@@ -288,7 +291,9 @@ def test_trim_of_an_indexed_log_does_not_change_a_carry_over_or_its_repeat(tmp_p
                 add_batches(job, range(5 * index, 5 * index + 5))
             own.write_index(tmp_path / f"{seed}-{index}")
             own.first_step = log_format.get_segment_start(own.head)
-            assert run_carry_over(own, directories) == run_carry_over(untrimmed, directories), seed
+            assert run_confirming_repeats(own, directories) == run_confirming_repeats(
+                untrimmed, directories
+            ), seed
             assert own.records == untrimmed.records, seed
 
 

@@ -70,7 +70,7 @@ def carry_over_history(
     is_json: JsonOption = False,
 ) -> None:
     """Submit the batches that only an abandoned history has. Repeating it submits none twice."""
-    from livestage.client.batch_selection import describe_step_ranges, describe_steps
+    from livestage.client.batch_selection import describe_step_ranges
     from livestage.client.carry_over import carry_over_batches
 
     policy = create_policy(is_loss_accepted, submitted_steps)
@@ -87,14 +87,6 @@ def carry_over_history(
             f"The abandoned history rolled back {describe_step_ranges(result.rolled_back_steps)}, as this "
             "job numbers them, and this job still has their updates. To undo them, run `livestage rollback` "
             "with --retrain for the other steps after the first.",
-            file=sys.stderr,
-        )
-    if result.duplicate_steps:
-        print(
-            f"The abandoned history's batches of {describe_steps(result.duplicate_steps)} were submitted "
-            "although this job has the same bytes under another producer or sequence number, so "
-            "it trains on both. If they "
-            "are the same data, run `livestage rollback` with --retrain for the other steps.",
             file=sys.stderr,
         )
     print_omissions(policy)

@@ -32,8 +32,9 @@ from livestage.storage.batch_index import BatchKey, compute_producer_key, identi
 
 POLL_INTERVAL_S = 0.05
 _EQUAL_BYTES_CAUSE = (
-    "have the bytes of batches of this job, and an earlier release did not record the origin of one of "
-    "the two. If an earlier carry-over or the same producer has submitted those bytes, the job has them"
+    "have the bytes of batches of this job whose origin is another producer or sequence number, or is not "
+    "recorded. The job has them if that data was fed again or carried over, and lacks them if it was meant "
+    "to repeat, as in another epoch"
 )
 _TRIMMED_CAUSE = (
     "may be among this job's trimmed steps, which no live coordinator's batch index has. If no stopped "
@@ -50,8 +51,6 @@ class CarryOverResult:
     batch_count: int = 0
     rolled_back_steps: list[int] = field(default_factory=list)
     """Steps whose updates the job has, and that an abandoned history rolled back."""
-    duplicate_steps: list[int] = field(default_factory=list)
-    """Abandoned steps that were submitted, and whose bytes the job also has with another origin."""
 
 
 class _KeySet:
@@ -59,9 +58,6 @@ class _KeySet:
         self._keys_by_digest: defaultdict[bytes, set[BatchKey]] = defaultdict(set)
         for key in keys:
             self._keys_by_digest[key.batch_digest].add(key)
-
-    def has_bytes(self, key: BatchKey) -> bool:
-        return key.batch_digest in self._keys_by_digest
 
     def may_contain(self, key: BatchKey) -> bool:
         """Return whether a member is `key`, or has its bytes while one of the two origins is unknown."""
@@ -105,13 +101,15 @@ def _carry_over_history(
     own_keys = {row.key for row in divergence.rows} | set(map(identify_batch, selection.discarded_batches))
     kept = {identify_batch(item): item for item in batch_import.list_submitted_records(selection.batches)}
     missing = {key: record for key, record in kept.items() if key not in own_keys}
-    unmatched_keys = _KeySet(own_keys - kept.keys())
+    unmatched_digests = {key.batch_digest for key in own_keys - kept.keys()}
     cursors = ProducerDivergence(other, selection.batches, producers, divergence.rows)
     overlapping = [record for record in missing.values() if cursors.may_repeat_data(record.origin)]
     names = format_names(sorted({record.origin.producer for record in overlapping}))
     omitted = policy.decide_unknown_batches(
         {
-            _EQUAL_BYTES_CAUSE: [item for key, item in missing.items() if unmatched_keys.may_contain(key)],
+            _EQUAL_BYTES_CAUSE: [
+                item for key, item in missing.items() if key.batch_digest in unmatched_digests
+            ],
             _TRIMMED_CAUSE: _list_possibly_trimmed(missing.values(), divergence, producers),
             _OTHER_CURSOR_CAUSE.format(names=names): overlapping,
         }
@@ -125,11 +123,7 @@ def _carry_over_history(
     batches = batch_import.omit_batches(batches, rejected)
     assigned = _assign_sequences(other, batches, producers, cursors.diverged_producers)
     batch_import.submit_planned_batches(client, other, assigned)
-    records = batch_import.list_submitted_records(batches)
-    result.batch_count += len(records)
-    result.duplicate_steps += [
-        item.step for item in records if unmatched_keys.has_bytes(identify_batch(item))
-    ]
+    result.batch_count += len(batch_import.list_submitted_records(batches))
     result.rolled_back_steps += _list_rolled_back_steps(selection, _KeySet(kept), divergence, status)
 
 
