@@ -199,3 +199,12 @@ def test_every_file_of_a_new_fleet_is_synced(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "fsync", lambda number: synced_paths.add(os.readlink(f"/proc/self/fd/{number}")))
     create_fleet(tmp_path / "fleet", MANIFEST, FLEET)
     assert {str(path) for path in (tmp_path, *tmp_path.rglob("*"))} <= synced_paths
+
+
+def test_coordinators_on_one_host_know_the_workers_of_other_hosts(tmp_path):
+    path = tmp_path / "nodes/core/coordinator.toml"
+    workers = (*FLEET.workers, FleetWorker(name="third", host="127.0.0.3"))
+    create_fleet(tmp_path, MANIFEST, msgspec.structs.replace(FLEET, workers=workers))
+    assert load_config(path, CoordinatorConfig).remote_workers == ("third",)
+    update_fleet(tmp_path, FLEET)
+    assert load_config(path, CoordinatorConfig).remote_workers == ()

@@ -60,6 +60,7 @@ class Cluster:
             self.add_node(f"c{index}", COORDINATOR_BYTES_PER_S) for index in range(settings.coordinator_count)
         ]
         self.workers: list[Node] = []
+        self.remote_workers: tuple[str, ...] = ()
         self.uncertified_names: set[str] = set()
         self.executors: dict[str, HashExecutor] = {}
         """Each worker's newest executor."""
@@ -69,8 +70,9 @@ class Cluster:
         self.trimmed_step = 0
         """The step of the newest base snapshot. Earlier steps may be absent from the logs."""
         self.endpoints = tuple(
-            CoordinatorEndpoint(name=node.name, address=f"{node.name}:1", api_address=f"{node.name}:2")
-            for node in self.coordinators
+            CoordinatorEndpoint(name=node.name, address=f"{host}:{port}", api_address=f"{host}:{port + 1}")
+            for index, node in enumerate(self.coordinators)
+            for host, port in [("localhost", 1 + 2 * index) if settings.is_single_machine else (node.name, 1)]
         )
         self.added_endpoints: dict[str, CoordinatorEndpoint] = {}
         """Of the coordinators that were added or moved. All other nodes keep their first configuration."""
@@ -139,6 +141,7 @@ class Cluster:
                 store=StoreConfig(kind="etcd"),
                 max_pending_batches=self.settings.max_pending_batches,
                 workers=tuple(worker.name for worker in self.workers[: self.settings.server_count]),
+                remote_workers=self.remote_workers,
             )
             store = StoreClient(self.store, process)
             process.machine = Coordinator(

@@ -34,6 +34,8 @@ class Settings:
     row_counts: tuple[int, ...] = (1, 2, 8, 8)
     zone_count: int = 1
     host_worker_count: int = 1
+    has_remote_coordinators: bool = False
+    """Whether the coordinators have their own hosts even if all workers share one."""
     step_period_s: float = 0.5
     producer_count: int = 1
     max_pending_batches: int = 1024
@@ -47,6 +49,11 @@ class Settings:
     @property
     def max_copy_wire_s(self) -> float:
         return self.shape.state_bytes / min(self.link_bytes_per_s)
+
+    @property
+    def is_single_machine(self) -> bool:
+        """Whether the coordinators and the initial workers share one host."""
+        return self.host_worker_count >= self.server_count and not self.has_remote_coordinators
 
     @property
     def has_two_hosts_per_stage(self) -> bool:

@@ -85,6 +85,12 @@ def test_holders_on_one_host_commit_nothing_and_release_nobody(shard_count: int)
         simulation.require_progress("further_hosts")
 
 
+def ignore_hosts(patch: pytest.MonkeyPatch) -> None:
+    """Count each worker as a server, as an earlier release did."""
+    patch.setattr(fleet, "has_hosts_for_quorums", lambda addresses, stage_count: False)
+    patch.setattr(fleet, "has_several_hosts", lambda addresses: False)
+
+
 def place_workers(patch: pytest.MonkeyPatch, stages: dict[str, int]) -> None:
     """Give the workers `stages`, whatever their hosts."""
 
@@ -137,7 +143,7 @@ def test_placement_of_an_earlier_release_is_repaired(server_count: int, stage_co
     with create_simulation(settings=settings) as simulation:
         cluster = simulation.cluster
         with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(fleet, "has_hosts_for_quorums", lambda addresses, stage_count: False)
+            ignore_hosts(patch)
             patch.setattr(Settings, "has_two_hosts_per_stage", False)
             place_workers(patch, {f"w{index}": index // 2 for index in range(2 * stage_count)})
             simulation.warm_up()
@@ -192,6 +198,32 @@ def test_fleet_on_one_host_trains_and_then_waits_for_the_hosts_that_it_gains() -
         simulation.require_progress("the_loss_of_a_host")
 
 
+@pytest.mark.parametrize("evidence", ["coordinators", "fleet_file", "worker"])
+def test_fleet_with_several_hosts_never_commits_on_one(evidence: str) -> None:
+    settings = Settings(
+        server_count=4,
+        holders_per_stage=2,
+        host_worker_count=4,
+        has_remote_coordinators=evidence == "coordinators",
+    )
+    with create_simulation(settings=settings) as simulation:
+        cluster, history = simulation.cluster, simulation.history
+        cluster.remote_workers = ("w4", "w5") if evidence == "fleet_file" else ()
+        if evidence == "worker":
+            cluster.add_worker()  # It gives only one of the two stages a second host.
+        simulation.start()
+        simulation.scheduler.run_for(30)
+        status, membership = cluster.get_status(), dict(history.members)
+        assert history.head == 0 < status.tail
+        assert "on separate hosts" in status.summary
+        simulation.scheduler.run_for(30)
+        assert history.members == membership
+        while len(cluster.workers) < 6:
+            cluster.start_node(cluster.add_worker())
+        simulation.require_progress("further_hosts")
+        assert count_voter_hosts(simulation) == [2, 2]
+
+
 @pytest.mark.parametrize("is_released", [False, True])
 def test_fleet_on_one_host_ignores_the_hosts_that_it_has_left(is_released: bool) -> None:
     settings = Settings(server_count=6, holders_per_stage=2, host_worker_count=6)
@@ -201,7 +233,7 @@ def test_fleet_on_one_host_ignores_the_hosts_that_it_has_left(is_released: bool)
         with (
             pytest.MonkeyPatch.context() as patch
         ):  # An earlier release leaves both stages on the first host.
-            patch.setattr(fleet, "has_hosts_for_quorums", lambda addresses, stage_count: False)
+            ignore_hosts(patch)
             leavers = [cluster.add_worker() for _ in range(2)]
             cluster.start_stopped_nodes()
             simulation.scheduler.run_for(5)

@@ -11,7 +11,7 @@ from livestage.coordinator.links import describe_missing_links
 from livestage.protocol.health import Condition, Severity
 from livestage.protocol.health import ConditionKind as Kind
 from livestage.protocol.messages import Role
-from livestage.protocol.quorum import QUORUM_SIZE
+from livestage.protocol.quorum import QUORUM_SIZE, get_host, has_hosts_for_quorums
 from livestage.protocol.status import (
     ClusterFacts,
     ClusterStatus,
@@ -305,12 +305,14 @@ def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
     short_stages = [s for s in facts.stages if s.count_copies(s.holders, hosts) < QUORUM_SIZE]
     indexes = tuple(stage.stage for stage in short_stages)
     short_names = format_stages(indexes)
-    host_note = " on separate hosts" if any(len(s.holders) >= QUORUM_SIZE for s in short_stages) else ""
+    host_advice = _get_host_advice(facts) if short_stages else None
+    has_shared_host = any(len(stage.holders) >= QUORUM_SIZE for stage in short_stages)
+    host_note = " on separate hosts" if host_advice or has_shared_host else ""
     if facts.halt is not None:
         yield _describe_halt(facts.halt)
     elif facts.state is JobState.STARTING:
         message = f"Starting: waiting for two holders of {short_names}{host_note}."
-        yield Condition(Kind.STARTING, WARNING, message, _get_starting_advice(facts))
+        yield Condition(Kind.STARTING, WARNING, message, host_advice or _get_starting_advice(facts))
     elif facts.state is JobState.UNRESPONSIVE:
         indexes = tuple(stage.stage for stage in short_stages if not stage.holders)
         message = f"Commits wait: {facts.leader} hears no holder of {format_stages(indexes)}."
@@ -318,9 +320,8 @@ def _check_progress(facts: ClusterFacts) -> Iterator[Condition]:
         yield Condition(Kind.STAGE_UNRESPONSIVE, CRITICAL, message, advice, indexes)
     elif facts.state is JobState.DEGRADED:
         message = f"Degraded: commits wait for a second holder of {short_names}{host_note}."
-        yield Condition(
-            Kind.DEGRADED, CRITICAL, message, _get_replacement_advice(facts, short_stages), indexes
-        )
+        advice = host_advice or _get_replacement_advice(facts, short_stages)
+        yield Condition(Kind.DEGRADED, CRITICAL, message, advice, indexes)
     elif facts.is_split_pending:
         message = f"Paused after step {facts.head}, while `livestage update` stores a new split."
         yield Condition(Kind.PAUSED, NOTICE, message, None)
@@ -394,6 +395,23 @@ def _get_replacement_advice(facts: ClusterFacts, stages: list[StageStatus]) -> s
             f"{format_names(list(delays_s))}, whose return needs no copy. Then a spare takes over."
         )
     return f"{plan} Do not stop the remaining holders."
+
+
+def _get_host_advice(facts: ClusterFacts) -> str | None:
+    """Return `None` unless the live workers are enough in number, and are on too few hosts."""
+    addresses = [w.address for w in facts.workers if w.is_live and w.role is not Role.RELEASED]
+    stage_count = len(facts.stages)
+    if (
+        not facts.stages[0].needs_two_hosts
+        or len(addresses) < QUORUM_SIZE * stage_count
+        or has_hosts_for_quorums(addresses, stage_count)
+    ):
+        return None
+    return (
+        "Start or uncordon workers on other hosts: each stage needs two hosts, and the live workers are on "
+        f"{format_names(sorted(set(map(get_host, addresses))))}. Only a fleet whose coordinators and workers "
+        "all have the same `host` commits on one."
+    )
 
 
 def _get_starting_advice(facts: ClusterFacts) -> str | None:

@@ -79,6 +79,8 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     max_pending_batches: Annotated[int, Meta(ge=2)] = 1024
     workers: tuple[NodeName, ...] = ()
     """A job starts by itself once all of them confirm that there is none. If empty, it never does."""
+    remote_workers: tuple[NodeName, ...] = ()
+    """If the coordinators share a host, the `workers` on other hosts. Commits then need two hosts."""
     clients: tuple[NodeName, ...] = ()
     """No worker may join under these names or those of `workers`, since a revocation applies to a name."""
     is_added: bool = False

@@ -17,6 +17,7 @@ from livestage.protocol.config_files import load_config, load_manifest, save_con
 from livestage.protocol.errors import InvalidInputError, LivestageError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import ClientConfig, CoordinatorConfig, StoreConfig, WorkerConfig
+from livestage.protocol.quorum import get_host
 from livestage.provisioning.credentials import (
     AUTHORITY_DIRECTORY,
     ETCD_AUTHORITY_DIRECTORY,
@@ -212,6 +213,7 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
             write_worker_list(_get_paths(directory, fleet), worker_names)
         for path in _get_paths(directory, fleet).coordinator_config_paths.values():
             _set_config_key(path, "clients", list(fleet.client_names))
+            _set_config_key(path, "remote_workers", list(_list_remote_workers(fleet)))
         joinable_names = set(reissued_names).difference(item.name for item in previous.coordinators)
         record_added_keys(directory, [item for item in credentials if item.name in joinable_names])
         copy_obsolete_keys(directory, [directory / "nodes" / item.name for item in fleet.coordinators])
@@ -260,6 +262,13 @@ def _find_initial_snapshot(directory: Path, manifest: JobManifest) -> Path | Non
             f"coordinator's node directory into {directory / 'nodes'}/NAME/{''.join(problems)}"
         )
     return next(iter(paths_by_checksum.values()))
+
+
+def _list_remote_workers(fleet: FleetConfig) -> tuple[str, ...]:
+    """Coordinators on several hosts need no such list to know that the fleet has several."""
+    hosts = {get_host(coordinator.get_endpoint().address) for coordinator in fleet.coordinators}
+    workers = fleet.workers if len(hosts) == 1 else ()
+    return tuple(item.name for item in workers if get_host(join_address(item.host, item.port)) not in hosts)
 
 
 def write_worker_list(fleet: Fleet, worker_names: Sequence[str]) -> None:
@@ -392,6 +401,7 @@ class _NodeWriter:
             listen_host=coordinator.listen_host,
             max_pending_batches=self._fleet.max_pending_batches,
             workers=tuple(worker.name for worker in self._fleet.workers),
+            remote_workers=_list_remote_workers(self._fleet),
             clients=self._fleet.client_names,
             tls=_RELATIVE_TLS,
             coordinators=self._endpoints,

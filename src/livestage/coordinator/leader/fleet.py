@@ -18,7 +18,7 @@ from livestage.protocol.errors import check_invariant
 from livestage.protocol.heartbeats import IDLE_HEARTBEAT_INTERVAL_S, compute_heartbeat_interval
 from livestage.protocol.messages import NO_VERSION, Heartbeat, Role, Vote
 from livestage.protocol.nodes import MAX_ZONE_LENGTH
-from livestage.protocol.quorum import QUORUM_SIZE, Hosts, get_host, has_hosts_for_quorums
+from livestage.protocol.quorum import QUORUM_SIZE, Hosts, get_host, has_hosts_for_quorums, has_several_hosts
 from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage import log_format
 
@@ -150,8 +150,9 @@ class Fleet:
         self.change_count = 0
         """Counts the changes of the membership, of liveness, and of the urgent fields of heartbeats."""
         self.has_hosts_for_quorums = False
-        """If false, each worker counts as a server."""
+        """False only for a fleet on one machine, in which each worker counts as a server."""
         self._has_one_host_stage = False
+        self._coordinator_set = context.coordinator_set
         self._revoked = state.settings.revoked
         self._context = context
         self._state = state
@@ -311,7 +312,8 @@ class Fleet:
 
     def update_liveness(self, is_idle: bool) -> bool:
         """Return whether a worker has fallen silent. If `is_idle`, members may know of no pending step."""
-        if self._has_one_host_stage or self._revoked != self._state.settings.revoked:
+        is_set_changed = self._coordinator_set is not self._context.coordinator_set
+        if self._has_one_host_stage or is_set_changed or self._revoked != self._state.settings.revoked:
             self._update_hosts()
         self._heartbeat_interval_s = (
             IDLE_HEARTBEAT_INTERVAL_S if is_idle else compute_heartbeat_interval(self._context.job)
@@ -370,20 +372,25 @@ class Fleet:
             check_invariant(fields == worker.compute_derived_fields(), "derived fields are current")
 
     def _update_hosts(self) -> None:
-        """Commits need two hosts in every stage as soon as the registered workers can provide them.
+        """Commits need two hosts in every stage, unless all nodes are on one host.
 
-        Until every stage has had two, absent workers do not count, or a fleet would wait for former hosts.
+        Until every stage has had two, absent workers outside `remote_workers` do not count, or a fleet on one
+        machine would wait for its former address.
         """
-        self._revoked = self._state.settings.revoked
+        self._revoked, self._coordinator_set = self._state.settings.revoked, self._context.coordinator_set
         self._has_one_host_stage = self._state.head > 0 and not all(
             map(self._has_had_two_hosts, range(len(self.stages)))
         )
-        addresses = (
+        addresses = [
             worker.member.address
             for name, worker in self.workers.items()
             if name not in self._revoked and not (self._has_one_host_stage and self._is_absent(worker))
+        ]
+        self.has_hosts_for_quorums = (
+            any(name not in self._revoked for name in self._context.config.remote_workers)
+            or has_several_hosts([*addresses, *(item.address for item in self._coordinator_set.endpoints)])
+            or has_hosts_for_quorums(addresses, len(self.stages))
         )
-        self.has_hosts_for_quorums = has_hosts_for_quorums(addresses, len(self.stages))
         for stage in self.stages:
             for worker in stage.holders + stage.learners:
                 member = worker.member

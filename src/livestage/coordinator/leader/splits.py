@@ -31,7 +31,7 @@ from livestage.protocol.api import RevisionProgress, RevisionRequest
 from livestage.protocol.digests import combine_digests
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.messages import NO_VERSION, Role
-from livestage.protocol.quorum import QUORUM_SIZE, get_host, has_hosts_for_quorums
+from livestage.protocol.quorum import QUORUM_SIZE, get_host
 from livestage.protocol.records import SPLIT_PRODUCER, CommitRecord, Reduction, StageResult
 from livestage.protocol.revisions import Proposal, StagedImage
 
@@ -184,9 +184,7 @@ class Splits:
 
         Servers that remain then join the stages of `stalled_names`. The first two images of a stage commit.
         """
-        workers, revoked = self._fleet.workers, self._state.settings.revoked
-        addresses = (worker.member.address for name, worker in workers.items() if name not in revoked)
-        needs_two_hosts = has_hosts_for_quorums(addresses, attempt.stage_count)
+        workers, needs_two_hosts = self._fleet.workers, self._fleet.has_hosts_for_quorums
         hosts = {
             name: get_host(worker.member.address) if needs_two_hosts else name
             for name, worker in workers.items()
@@ -214,6 +212,7 @@ class Splits:
                     raise ConflictError(
                         f"stage_count = {attempt.stage_count} needs {QUORUM_SIZE} servers for each stage, "
                         f"but {len(hosts)} workers are live, in service and without a problem"
+                        + (". A stage's servers must be on separate hosts" if needs_two_hosts else "")
                     )
                 free.remove(chosen)
                 free_counts[hosts[chosen]] -= 1
