@@ -18,7 +18,7 @@ Only executors give way. A starved thread of the worker would hold the GIL and s
 
 The first plan was `SCHED_IDLE`. But no weight is below it, so an inference process would take half of training's time, not
 [14%](fleet-inference.md). With niceness 19 for training and `SCHED_IDLE` for inference, the weights give 17%. In no CPU cgroup, each has its own
-autogroup, and they do share equally. That is still open.
+autogroup, and they do share equally, so [inference now pauses](bugs/inference-takes-half-of-training.md).
 
 The slice has `CPUWeight=3`, not `idle`, because the worker's network thread is in it too.
 
@@ -56,6 +56,8 @@ Inference is idle from its start. The slice and a small CPU request lower the wh
 With two holders and a busy competitor in another session, that lost 1.9% and 3.0% in 10 s.
 
 ## A starved holder
+
+[Why a step is late](late-steps.md) has replaced this section's rule, and ended its open cost.
 
 Training once stalled for 11 and 13 s beside one starved holder of three. Without shards, the simulator shows no stall at 70 times the compute time. With shards, the holder keeps its shard, since its worker
 sends heartbeats, until the step is overdue: 4 s, or three step latencies. The original runs left no logs, so this is their likely cause, not a proven one.

@@ -12,13 +12,15 @@ from tests.simulation.degradations import start_starvation
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.profiles import AUTO_LAYOUT_OFFSETS, DELAY_SEED_OFFSET, FIRST_SHARDED_SEED, run_seed
-from tests.simulation.reference_fleet import ReferenceFleet, create_reference_simulation
+from tests.simulation.reference_fleet import CallDurations, ReferenceFleet, create_reference_simulation
 from tests.simulation.simulation import DRAIN_NOTICE_S, RESUME_LIMIT_S, Simulation
-from tests.support.simulation_state import list_spares
+from tests.support.simulated_faults import cut_links
+from tests.support.simulation_state import commit_steps, list_spares
 
 PERIOD_S = 2.0
 UNSHARDED = {"data_parallel_size": 1}
 SHARDED = {"data_parallel_size": 2}
+UNRACED = {"data_parallel_size": 2, "computations_per_shard": 1}
 AUTO = {"data_parallel_size": "auto", "update_delay": 1}
 
 
@@ -192,6 +194,29 @@ def test_holder_with_a_slow_disk_loses_its_shard_and_yields_to_a_spare(
         assert max(simulation.service_times_s[-3:]) < PERIOD_S
         if spare_count:
             simulation.wait_until(lambda: node in list_spares(simulation), 60, "slow", "a replacement")
+
+
+def test_slow_holder_that_computes_the_only_result_of_a_shard_is_replaced() -> None:
+    with start_fleet(2, 1, UNRACED) as simulation:
+        node = simulation.cluster.get_holders(1)[0]
+        simulation.cluster.executors[node.name]._durations = CallDurations(forward_s=1.5)
+        coverage = simulation.scheduler.coverage
+        simulation.wait_until(lambda: coverage["holder_ineffective"], RESUME_LIMIT_S, "slow", "the blame")
+        simulation.wait_until(
+            lambda: node in list_spares(simulation), RESUME_LIMIT_S, "slow", "a replacement"
+        )
+
+
+def test_steps_that_wait_for_a_cut_link_do_not_raise_their_own_timeout() -> None:
+    with start_fleet(2, 0, UNRACED) as simulation:
+        cluster = simulation.cluster
+        first, second = (cluster.get_node(stage.shards[0][0]) for stage in cluster.get_status().stages)
+        cut_links(simulation, [first], [second])
+        commit_steps(simulation, 2)
+        first_s = max(simulation.service_times_s[-2:])
+        for _ in range(12):
+            commit_steps(simulation, 1)
+        assert max(simulation.service_times_s) < first_s + PERIOD_S
 
 
 @pytest.mark.parametrize("profile", ["starved_servers", "starved_chaos"])

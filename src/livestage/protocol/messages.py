@@ -173,8 +173,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     """That of the revocation list on the worker's disk."""
     is_lease_requested: bool = False
     """Asks the leader to repeat the last view, which shows that its revocation list is current."""
-    has_silent_gradient_source: bool = False
-    """A member of the stage from which this worker awaits a piece or a sum does not answer its polls."""
+    has_silent_source: bool = False
+    """A member from which this worker awaits a piece or a sum, or each source of a shard, does not answer."""
     answered_probe: ReadinessProbe = ReadinessProbe()
     """The newest probe that a holder of each adjacent stage has answered."""
     reached_holders: tuple[str, ...] = ()

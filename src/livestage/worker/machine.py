@@ -468,7 +468,7 @@ class WorkerMachine:
             last_corruption=report.last_corruption,
             is_waiting_for_input=session is not None and session.is_cut_off(),
             has_reached_neighbors=session is not None and session.has_reached_neighbors(),
-            has_silent_gradient_source=session is not None and session.has_silent_gradient_source(),
+            has_silent_source=session is not None and session.has_silent_source(),
             is_computing=self._outbox.get_running_task(Lane.COMPUTE) is not None,
             is_starved=report.is_starved,
             slow_step=session.stepper.watchdog.slow_step if session else 0,

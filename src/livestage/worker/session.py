@@ -240,8 +240,8 @@ class StageSession:
     def is_cut_off(self) -> bool:
         return self._inputs.streams.is_cut_off
 
-    def has_silent_gradient_source(self) -> bool:
-        return self._inputs.has_silent_gradient_source
+    def has_silent_source(self) -> bool:
+        return self._inputs.has_silent_source
 
     def find_unavailable_step(self) -> int:
         return self._inputs.find_unavailable_step(self.stepper)

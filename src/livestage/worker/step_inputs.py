@@ -82,8 +82,10 @@ class StepInputs:
         """When the executor last had a call to run."""
 
     @property
-    def has_silent_gradient_source(self) -> bool:
-        return any(fetcher.has_silent_source for fetcher in self._gradients)
+    def has_silent_source(self) -> bool:
+        return self.streams.has_silent_sources or any(
+            fetcher.has_silent_source for fetcher in self._gradients
+        )
 
     def find_unavailable_step(self, stepper: Stepper) -> int:
         """Return the committed sharded step of which neither the record nor the streams arrive, or 0."""

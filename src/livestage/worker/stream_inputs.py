@@ -37,6 +37,10 @@ class StreamInputs:
         return any(subscription.is_cut_off for subscription in self._subscriptions.values())
 
     @property
+    def has_silent_sources(self) -> bool:
+        return any(subscription.has_silent_sources for subscription in self._subscriptions.values())
+
+    @property
     def has_reached_neighbors(self) -> bool:
         return all(subscription.has_reached_stage for subscription in self._main_subscriptions.values())
 

@@ -101,6 +101,16 @@ class Subscription:
     def is_cut_off(self) -> bool:
         return self._position.is_awaited and max(self._poll_count, self._retry_count) > 1
 
+    @property
+    def has_silent_sources(self) -> bool:
+        """Whether none of the holders that compute this shard's awaited stream answers."""
+        names, now = self._position.assigned_sources, self._outbox.now
+        return (
+            self._position.is_awaited
+            and bool(names)
+            and all(self._probes.is_silent(name, now) for name in names)
+        )
+
     def poll_stage(self) -> None:
         self._request_announcements(self._replicas)
 

@@ -92,8 +92,9 @@ class Effectiveness:
         head, step_time_s = self._state.head, self._clock.step_time_s or 0.0
         stages = range(len(self._fleet.stages))
         is_wait_expected = bool(self._diagnosis.starved_stages) or any(map(self._has_serial_shards, stages))
-        self._late_holders.handle_commit(head, waits_s, step_time_s, now, is_wait_expected)
-        self.commit_delays.handle_commit(self._late_holders.list_delays(head, waits_s, step_time_s), now)
+        delays = self._late_holders.find_delays(head, waits_s, self._list_unraced_holders())
+        self._late_holders.handle_commit(head, delays, step_time_s, now, is_wait_expected)
+        self.commit_delays.handle_commit(self._late_holders.list_delays(delays, step_time_s), now)
         self._no_copy_time, self.tied_holders, self._is_tie_lasting = now, {}, False
 
     def handle_tick(self, halt: Halt | None, elapsed_s: float) -> None:
@@ -124,7 +125,7 @@ class Effectiveness:
             name: old_problems[name] for name in self._late_holders.evidence_times if name in old_problems
         }
         for index, stage in enumerate(self._fleet.stages):
-            self._record_gradient_links(index)
+            self._record_silent_sources(index)
             for worker in stage.get_live_holders():
                 name = worker.member.name
                 self._record_links(worker, index)
@@ -136,6 +137,13 @@ class Effectiveness:
                     self.problems[name] = problem
                     if name not in old_problems:
                         self._report_problem(name, index)
+
+    def _list_unraced_holders(self) -> set[str]:
+        """Return the holders that compute a shard's only result."""
+        if self._context.job.computations_per_shard > 1:
+            return set()
+        assignments = map(self._assignments.get_next_assignment, range(len(self._fleet.stages)))
+        return {name for assignment in assignments for names in assignment.reducers for name in names}
 
     def _report_problem(self, name: str, stage: int) -> None:
         """It is an incident only if commits may depend on the holder."""
@@ -181,10 +189,10 @@ class Effectiveness:
         else:
             self._unlinked_times.setdefault(worker.member.name, self._context.get_time())
 
-    def _record_gradient_links(self, stage: int) -> None:
-        """Two holders without a link to each other commit each step only once it is overdue."""
+    def _record_silent_sources(self, stage: int) -> None:
+        """Holders without a link to their assigned sources commit each step only once it is overdue."""
         holders = self._fleet.stages[stage].get_live_holders() if self._health.get_stuck_time() else []
-        if names := [w.member.name for w in holders if w.report and w.report.has_silent_gradient_source]:
+        if names := [w.member.name for w in holders if w.report and w.report.has_silent_source]:
             now, late_times = self._context.get_time(), self._late_holders.evidence_times
             self._clock.record_outage(now)
             if count_hosts(holders) == QUORUM_SIZE:

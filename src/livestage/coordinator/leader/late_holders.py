@@ -2,13 +2,21 @@
 
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 from livestage.coordinator.leader.fleet import Fleet
 from livestage.coordinator.leader.speeds import get_speed
 from livestage.coordinator.placement.roster import MAX_FAST_SLOWDOWN
 from livestage.protocol.messages import Role
 from livestage.protocol.timeouts import OVERDUE_STEP_FACTOR, TIMEOUTS, compute_backoff
+
+
+class Delay(NamedTuple):
+    """For how long a stage's part of a commit waited for the holder `name`."""
+
+    name: str
+    wait_s: float
 
 
 class LateHolders:
@@ -32,18 +40,34 @@ class LateHolders:
             if name in workers and workers[name].is_member and now - time < TIMEOUTS.restart_s
         }
 
-    def list_delays(self, step: int, waits_s: Mapping[int, float], step_time_s: float) -> dict[str, float]:
+    def find_delays(
+        self, step: int, waits_s: Mapping[int, float], unraced_names: Collection[str]
+    ) -> dict[int, Delay]:
+        """Return each stage's delay of the commit of `step`. It is usually that of the last vote.
+
+        All votes wait for the pieces of `unraced_names`, so their compute time shows the delay instead.
+        """
+        delays = {}
+        for stage, wait_s in waits_s.items():
+            holders = self._fleet.stages[stage].holders if unraced_names else ()
+            times_s = {w.member.name: w.report.step_compute_s for w in holders if w.report}
+            slow_names = (name for name in times_s if name in unraced_names and self._is_slow(name, stage))
+            candidates = [Delay(next(reversed(self._vote_times[step, stage])), wait_s)]
+            candidates += (Delay(name, times_s[name] - min(times_s.values())) for name in slow_names)
+            delays[stage] = max(candidates, key=lambda delay: delay.wait_s)
+        return delays
+
+    def list_delays(self, delays: Mapping[int, Delay], step_time_s: float) -> dict[str, float]:
         """Return the last commit's late voters, each with the wait of its stage.
 
         With shards, the other voters wait for a slow holder's pieces too, so a shorter wait for it counts.
         """
-        delays_s = {}
-        for stage, wait_s in waits_s.items():
-            if wait_s > max(TIMEOUTS.tick_s, step_time_s / OVERDUE_STEP_FACTOR):
-                name = self._get_last_voter(step, stage)
-                if stage in self._wait_times or self._is_slow(name, stage):
-                    delays_s[name] = wait_s
-        return delays_s
+        return {
+            name: wait_s
+            for stage, (name, wait_s) in delays.items()
+            if wait_s > max(TIMEOUTS.tick_s, step_time_s / OVERDUE_STEP_FACTOR)
+            and (stage in self._wait_times or self._is_slow(name, stage))
+        }
 
     def _is_slow(self, name: str, stage: int) -> bool:
         """Compare the times for equal work, since holders can have different numbers of shards."""
@@ -57,7 +81,7 @@ class LateHolders:
             self.evidence_times[name] = now
 
     def handle_commit(
-        self, step: int, waits_s: Mapping[int, float], step_time_s: float, now: float, is_wait_expected: bool
+        self, step: int, delays: Mapping[int, Delay], step_time_s: float, now: float, is_wait_expected: bool
     ) -> None:
         """A slow holder also delays its replica in other stages, so only the likeliest stage is blamed.
 
@@ -67,8 +91,8 @@ class LateHolders:
         stages, share = self._fleet.stages, 1 / OVERDUE_STEP_FACTOR
         waits_s = {
             stage: wait_s
-            for stage, wait_s in waits_s.items()
-            if self._can_blame(self._get_last_voter(step, stage), stage, is_wait_expected)
+            for stage, (name, wait_s) in delays.items()
+            if self._can_blame(name, stage, is_wait_expected)
         }
         # Otherwise a healthy holder can be half as fast, because it serves a further member.
         is_steady = not any(s.learners or any(worker.member.drain for worker in s.holders) for s in stages)
@@ -83,14 +107,12 @@ class LateHolders:
             for stage, wait_time in self._wait_times.items()
             if now - wait_time > compute_backoff(TIMEOUTS.trend_s, 2 * self._blame_counts[stage])
         ]
-        last_voters = {stage: self._get_last_voter(step, stage) for stage in self._wait_times}
+        last_voters = {stage: delays[stage].name for stage in self._wait_times}
+        self.evidence_times |= {name: now for name in last_voters.values() if name in self.evidence_times}
         if due and self.evidence_times.keys().isdisjoint(last_voters.values()):
             stage = max(due, key=lambda index: waits_s[index] + self._get_busy_spread(index))
             self._wait_times[stage] = self.evidence_times[last_voters[stage]] = now
             self._blame_counts[stage] += 1
-
-    def _get_last_voter(self, step: int, stage: int) -> str:
-        return next(reversed(self._vote_times[step, stage]))
 
     def _can_blame(self, name: str, stage: int, is_wait_expected: bool) -> bool:
         worker = self._fleet.workers.get(name)
