@@ -161,3 +161,18 @@ def test_horizon_is_scored_without_the_hindsight_of_a_revised_plan(tmp_path):
     )
     evaluation = evaluate_forecaster(forecaster, load_series(path, Schema(columns={"weather": Role.KNOWN})))
     assert evaluation.mean.model == pytest.approx(5 / values[:160].std(), rel=1e-3)
+
+
+@pytest.mark.xfail(strict=True, reason="Two long outages look like nightly zeros")
+def test_two_outages_are_gaps_with_log_scale():
+    values = create_traffic(336, 1e9)
+    values[200:230] = values[300:324] = 0
+    assert replace_outliers(np.log1p(values)[None], True).min() > 0
+
+
+@pytest.mark.xfail(strict=True, reason="A row's index in its batch selects its expert")
+def test_further_series_changes_no_forecast_of_a_model_with_experts():
+    model, history = TrafficForecaster(expert_count=2, block_count=1), create_traffic().reshape(2, -1)
+    forecaster = Forecaster(model, model.build_stage(0, 1))
+    expected = forecaster.predict_values(history[1:])[0]
+    np.testing.assert_allclose(forecaster.predict_values(history)[1], expected, rtol=1e-5)

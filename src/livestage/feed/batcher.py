@@ -44,7 +44,11 @@ class SeriesCursor(NamedTuple):
     row_count: int = 0
     """Of the rows that added an observation, up to the batch's last."""
     latest_time: float | None = None
-    """Of these rows."""
+    """Of these rows, except those that have only known columns, and the last `ahead_count`."""
+    ahead_count: int = 0
+    """The few rows that are far later than the others, as those of a wrong clock are."""
+    digests: tuple[int, int] | None = None
+    """Of the schema and of the last row's series key. Releases up to 0.5.0 wrote only the first two items."""
 
 
 class SeriesBatcher(Batcher):
@@ -114,6 +118,10 @@ class SeriesBatcher(Batcher):
     @abc.abstractmethod
     def report_unused_data(self) -> None:
         """Name the series and rows so far that no batch can contain."""
+
+    @abc.abstractmethod
+    def check_source(self, source_name: str) -> None:
+        """After a whole pass, raise `InvalidInputError` if the cursor is that of another source."""
 
     @abc.abstractmethod
     def check_usable(self, source_name: str) -> None:

@@ -50,7 +50,7 @@ class SeriesStream(Stream):
         self.batcher.report_unused_data()
         if not self._submitter.progress.last_sequence:
             self.batcher.check_usable(self._source.name)
-        return self.batcher.get_waiting_row_count()
+        return max(0, self.batcher.get_waiting_row_count())
 
     def _resume(self, cursor: str | None) -> None:
         state, schema, producer = self._state, self._source.schema, self._submitter.progress.producer
@@ -113,6 +113,8 @@ class SeriesStream(Stream):
 
     def _finish_pass(self) -> None:
         self._state.commit()
+        if self._source.is_scan_complete:
+            self.batcher.check_source(self._source.name)
         if (row_count := self.batcher.get_cursor().row_count) > 2 * self._reported_row_count:
             self._reported_row_count = row_count
             self.batcher.report_unused_data()

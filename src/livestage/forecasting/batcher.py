@@ -6,7 +6,7 @@ from typing import Self
 
 import msgspec
 import numpy as np
-from msgspec import Struct, structs
+from msgspec import structs
 
 from livestage.feed.batcher import BatchBuilder, Batcher, SeriesBatcher, SeriesCursor
 from livestage.feed.model_updates import ModelCodeError
@@ -20,6 +20,12 @@ from livestage.forecasting.dataset import SeriesDataset
 from livestage.forecasting.id_checks import IdMonitor
 from livestage.forecasting.options import FORECASTER_MODEL
 from livestage.forecasting.planning_options import load_forecaster_options
+from livestage.forecasting.row_counts import (
+    STATE_VERSION,
+    RowCounts,
+    compute_key_digest,
+    compute_schema_digest,
+)
 from livestage.forecasting.series import FloatArray, Series
 from livestage.forecasting.series_keys import create_key
 from livestage.forecasting.series_store import list_distinct
@@ -38,7 +44,6 @@ from livestage.protocol.job import JobConfig
 DEFAULT_VALIDATION_BATCH_COUNT = 16
 MAX_RETAINED_OBSERVATIONS = 16_384
 """Per series of a streaming feed. Windows are drawn from these."""
-STATE_VERSION = 1
 FIRST_PACED_DRAW = MAX_INTEGER // 2
 """Above the draws that are a count of rows, and below those of a validation."""
 
@@ -47,39 +52,6 @@ _KEYS_WITHOUT_EFFECT_ON_STATE = (
     *("on_invalid", "missing", "skip_lines"),
 )
 """They set roles, apply when a series is drawn, or admit cells that were refused."""
-
-
-class RowCounts(Struct):
-    """The rows of a stream that have added an observation. A state that was lost has missed some.
-
-    Both `stored_count` and `proven_count` are lower bounds of the true number, so no row is counted twice.
-    """
-
-    version: int = STATE_VERSION
-    stored_count: int = 0
-    """Those that were added to this state."""
-    proven_count: int = 0
-    """Those of the last cursor that was ahead of this state, and the added ones after `proven_time`."""
-    proven_time: float | None = None
-    latest_time: float | None = None
-    skipped_count: int = 0
-    """The first rows, which made no batch, since no series was long enough."""
-
-    def get_total(self) -> int:
-        return max(self.stored_count, self.proven_count)
-
-    def mark_later(self, times: FloatArray) -> np.ndarray:
-        return times > (-np.inf if self.proven_time is None else self.proven_time)
-
-    def add_rows(self, times: FloatArray) -> None:
-        if len(times):
-            self.stored_count += len(times)
-            self.proven_count += int(np.count_nonzero(self.mark_later(times)))
-            self.advance_time(float(times.max()))
-
-    def advance_time(self, time: float | None) -> None:
-        if time is not None and (self.latest_time is None or time > self.latest_time):
-            self.latest_time = time
 
 
 class WindowBatcher(SeriesBatcher):
@@ -143,9 +115,7 @@ class WindowBatcher(SeriesBatcher):
                 )
             self._monitor.restore_rows(next(parts))
             self.dataset.restore_parts(parts)
-        if cursor.row_count > self._counts.get_total():
-            self._counts.proven_count, self._counts.proven_time = cursor
-            self._counts.advance_time(cursor.latest_time)
+        self._counts.adopt_cursor(cursor)
         self._batched_count = max(cursor.row_count, self._counts.skipped_count)
         self._has_submitted = cursor.row_count > 0
 
@@ -168,7 +138,7 @@ class WindowBatcher(SeriesBatcher):
             self.dataset.extend_series(create_key(ids, file_stem, column), times, values)
 
     def get_cursor(self) -> SeriesCursor:
-        return SeriesCursor(self._counts.get_total(), self._counts.latest_time)
+        return self._counts.get_cursor(self._counts.get_total())
 
     def add_rows(self, rows: Rows | None, schema: Schema) -> Iterator[tuple[BatchBuilder, SeriesCursor]]:
         dataset, counts = self.dataset, self._counts
@@ -183,9 +153,12 @@ class WindowBatcher(SeriesBatcher):
         new_rows = list_distinct(row_indices[is_unknown])
         # A stored observation can revise a value. A batch has those up to its last row, wherever `rows` ends.
         bounds = np.append(0, row_indices.searchsorted(new_rows, side="right"))
-        later_counts = np.append(0, np.cumsum(counts.mark_later(rows.times[new_rows])))
+        times = np.full(len(rows), -np.inf)  # A plan's times say nothing about which rows were fed.
+        measured_rows = row_indices[~dataset.store.is_known[observations.series_indices]]
+        times[measured_rows] = rows.times[measured_rows]
+        later_counts = np.append(0, np.cumsum(counts.mark_later(times[new_rows])))
         dataset.check_roles(observations.select(is_unknown), len(new_rows) // self.rows_per_batch - 1)
-        start = 0
+        start, schema_digest = 0, compute_schema_digest(schema)
         while start < len(bounds) - 1:
             # Add the fewest rows that can complete a batch. More than are retained would not all count.
             due_count = self._batched_count + self.rows_per_batch
@@ -198,7 +171,10 @@ class WindowBatcher(SeriesBatcher):
                 stop = min(start + MAX_RETAINED_OBSERVATIONS, len(bounds) - 1)
             part, start = slice(bounds[start], bounds[stop]), stop
             is_new = dataset.add_observations(observations.select(part))
-            counts.add_rows(rows.times[list_distinct(row_indices[part][is_new])])
+            if is_new.any():
+                last_key = dataset.index.encoded_keys[observations.series_indices[part][is_new][-1]]
+                digests = schema_digest, compute_key_digest(last_key)
+                counts.add_rows(times[list_distinct(row_indices[part][is_new])], digests)
             yield from self._iterate_due_batches()
         if bounds[-1] < len(row_indices):
             dataset.add_observations(observations.select(slice(bounds[-1], None)))
@@ -249,6 +225,21 @@ class WindowBatcher(SeriesBatcher):
     def get_waiting_row_count(self) -> int:
         return self._counts.get_total() - self._batched_count
 
+    def check_source(self, source_name: str) -> None:
+        counts = self._counts
+        if counts.expected_digests is None or counts.unproven_count < self.rows_per_batch:
+            return
+        schema_digest, key_digest = counts.expected_digests
+        has_series = key_digest in map(compute_key_digest, self.dataset.index.encoded_keys)
+        # Another schema can give the same rows other keys.
+        if not has_series and schema_digest == compute_schema_digest(self.dataset.schema):
+            raise InvalidInputError(
+                f"{source_name} lacks the series of this producer's last batch, so the producer has fed "
+                f"another source, and {counts.unproven_count} rows would count as already fed. Give this "
+                "source a --producer of its own"
+            )
+        counts.expected_digests = None
+
     def check_usable(self, source_name: str) -> None:
         if self._batched_count == self._counts.skipped_count:
             self.dataset.check_trainable(source_name)
@@ -267,7 +258,7 @@ class WindowBatcher(SeriesBatcher):
             self._batched_count += self.rows_per_batch
             if series_count := len(self.dataset.trainable_indices):
                 builder = partial(self._draw_batch, self._get_series, series_count, self._batched_count)
-                yield builder, SeriesCursor(self._batched_count, self._counts.latest_time)
+                yield builder, self._counts.get_cursor(self._batched_count)
             else:
                 self._counts.skipped_count = self._batched_count
 
