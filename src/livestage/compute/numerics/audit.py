@@ -5,7 +5,7 @@
 """
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -16,6 +16,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from livestage.compute.numerics.profile import apply_settings, find_changed_settings
+from livestage.protocol.errors import InvalidInputError
 
 OPERATOR_LIST_PATH = Path(__file__).with_name("portable_operators.txt")
 
@@ -80,6 +81,17 @@ def _load_portable_operators() -> frozenset[str]:
     return frozenset(OPERATOR_LIST_PATH.read_text().split())
 
 
+def is_unportable_operator(operator: OpOverload) -> bool:
+    return _can_compute_values(operator) and get_operator_name(operator) not in _load_portable_operators()
+
+
+def create_unportable_error(names: Collection[str]) -> InvalidInputError:
+    return InvalidInputError(
+        f"operators {sorted(names)} can give different bits on different CPUs; "
+        "use float32 and the operators in livestage/compute/numerics/portable_operators.txt"
+    )
+
+
 class _OperatorAudit(TorchDispatchMode):
     def __init__(self, names: set[str]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
@@ -94,7 +106,7 @@ class _OperatorAudit(TorchDispatchMode):
         self, operator: OpOverload, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
         name = get_operator_name(operator)
-        if _can_compute_values(operator) and name not in _load_portable_operators():
+        if is_unportable_operator(operator):
             self._names.add(name)
         elif variant := find_unportable_variant(name, (args, kwargs)):
             self._names.add(f"{name} on {variant}")
