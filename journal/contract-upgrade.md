@@ -58,6 +58,8 @@ An image without any `compute_version` is first continued by the rules of versio
 
 **What cannot be repaired.** Such an image has neither the seed nor a built value. `test_export_without_compute_version_does_not_show_its_seed` builds two jobs with different random
 constants and equal state digests. So no successor can tell which constants to draw, and for the same reason whether a stored buffer was trained or configured.
+Any rule gives both exports the same answer, so a refusal would also stop the successor that keeps its predecessor's seed and trained buffers, which is correct.
+The successor does what `load_state_dict` does in plain PyTorch: persistent buffers continue, and plain attributes come from the new build.
 
 ## The frozen package
 

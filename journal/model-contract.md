@@ -110,6 +110,50 @@ CPU time of one run on a shared core, for the three-stage test models of width 6
 State in a file, in the environment or in another library's globals is outside the snapshot, and a declaration can be false. Deciding whether arbitrary code
 depends on those is the halting problem. The acceptance test stays as an independent check on the example batch.
 
+Three limits were decided on that ground:
+
+- **A false declaration.** `check` refuses one that changes any of its steps (`test_false_declarations.py`), and every step verifies `compute_loss_weight`.
+  What remains is a declared value that first changes a result after step n. For any test of n steps, a model can compare a scratch counter with n + 1, and is then
+  indistinguishable from one with a true log. Storing the value instead would put clocks and each process's caches in the digests, which is what the declaration exists to prevent.
+  Files and foreign globals are the same case. Without a declaration, the default refuses the write.
+- **A branch on more rows than any audit ran.** `len(x) > n` has the same form. An audit of each step's whole batch would halt a running job that merely processes large batches in chunks.
+- **`computations_per_shard = 1`.** A shard's digest is computed from the faulty result, so it is that of a correct run of some other model. Checksums of products would cover only linear operators.
+  For arbitrary code, only a second computation tells them apart, which is the default of 2. The job file must ask for 1, and `livestage replay` is the second computation afterwards.
+
+## Row counts, row indices and reshapes
+
+`x / len(x)`, `encoding[:len(x)]` and `x.view(length, rows, -1)` combine no rows in any one operator, so the audit passed them. 18 such models kept four microbatches.
+
+| Option | Why not, or why |
+|---|---|
+| Compare the whole batch's gradients with the microbatches' | It sees only the example's shapes and no upgraded job. Zero-initialized layers hide a dependence, and random draws imitate one |
+| Report each tensor with rows that the batch did not produce | Position ids, masks and initial states are such tensors |
+| Follow three marks in the audit's pass | Chosen |
+
+- **The count.** The audit already runs two row counts. A scalar argument that differs between them, at one line and operator, marks the result.
+- **The index.** A tensor that derives from neither the batch nor a random draw has real values in the audit. It is marked if its rows differ when it meets data or weights.
+  As an index into a tensor with rows, the earlier rule applies.
+- **The reshape.** Each storage has the distance in bytes between two rows, so views need no tracking. A view is marked if no dimension steps through the rows at that distance,
+  as is an operator whose inputs flatten the rows in different orders. An unknown distance marks nothing.
+
+A mark counts only in an output, so a log may use the count, and so may a loss inside the module. The trial also runs the whole example batch, for a branch that no microbatch takes.
+
+Batch normalization and the buffers of PyTorch's layers were exempt, with a warning in `check` that `init` did not print. They are now findings. Releases up to 0.5.0 documented the
+exemption, so a running job whose example batch reaches such a layer continues. No manifest field is needed for that: a newer trial would have given that job one microbatch.
+
+## Unportable operators in every step
+
+| Option | CPU time of a step |
+|---|---|
+| A dispatch mode in every step | Not tried: it calls Python for every operator, and changes which kernels some composite operators choose |
+| A spare dispatch key, with Python kernels for unportable operators and for products, whose dtype decides | +9.3%, +13.6%, +1.5%, +12.7% |
+| The same without products | **Chosen.** +1.5%, +0.8%, -0.3%, -1.2% |
+| Pin NumPy's CPU features and OpenBLAS's core type | Changes the bits of existing logs, so it needs a new `compute_version` |
+
+The models have three stages: an MLP of width 64 (30 ms a step), transformer layers of width 64 (128 ms) and 256 (925 ms), and a loop over a `GRUCell` (286 ms).
+The numbers are medians of 12 to 40 alternating steps on one core. A process registers the kernels once, in 0.08 s.
+Products in 16-bit, complex or sparse form therefore stay unchecked outside the example batch. A native kernel could read their dtype at no measurable cost, and was not tried.
+
 ## What an independent test found
 
 It compared ordinary models with a plain PyTorch loop, on batches of varying sizes.

@@ -5,4 +5,4 @@
 - **Cause:** the revision had the job's first options in a new field of the manifest, which older workers ignore.
 - **Fix:** that fix is undone. A job key, which older workers refuse, was not tried: older coordinators cannot decode it either.
 - **Test:** none in CI, since it needs both versions. On real processes, the holders agreed and the log replayed.
-- **Cost:** the stale buffer is a known issue again: `test_update_corrects_a_buffer_that_a_legacy_update_left_stale`.
+- **Cost:** the stale buffer was a known issue again until `compute_version` 3: `test_update_corrects_a_buffer_that_a_legacy_update_left_stale`.

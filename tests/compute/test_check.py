@@ -44,6 +44,10 @@ def test_nondeterministic_model_is_refused(fault, message, monkeypatch):
         profile_job(create_job("Faulty", fault=fault))
 
 
+class DeclaringModel(composed.Composed):
+    allows_microbatch_effects = True
+
+
 @pytest.mark.parametrize(
     ("layer", "effect"),
     [
@@ -55,7 +59,7 @@ def test_nondeterministic_model_is_refused(fault, message, monkeypatch):
 def test_command_warns_that_the_microbatch_count_changes_the_result(tmp_path, capsys, layer, effect):
     for microbatch_count in (4, 1):
         save_config(
-            tmp_path / "job.toml", composed.create_job(microbatch_count=microbatch_count, layers=[layer])
+            tmp_path / "job.toml", composed.create_job(DeclaringModel, 3, microbatch_count, layers=[layer])
         )
         with pytest.raises(SystemExit, match="0"):
             main(["check", str(tmp_path / "job.toml")])

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from livestage.protocol.status import HaltReason
 from livestage.replay import replay_log
 from livestage.testbed.cluster import LocalCluster
-from tests.compute.composed import create_batch, create_job
+from tests.compute.composed import Composed, create_batch, create_job
 from tests.compute.hazards import Triggered, create_triggering_batch
 from tests.compute.libraries import install_library, install_model
 from tests.compute.process_state import ProcessModel
@@ -15,6 +15,10 @@ pytestmark = pytest.mark.cluster
 
 CHECKPOINTED_LAYERS = ["CheckpointedBatchNorm", "ReentrantBatchNorm", "AliasedViews", "CheckpointedBatchNorm"]
 STATEFUL_LAYERS = ["LayerDrop", "Counter", "Caches", "AveragedTeacher", "ClampedWeights", "RunningStatistics"]
+
+
+class DeclaringModel(Composed):
+    allows_microbatch_effects = True
 
 
 def train_steps(cluster, steps):
@@ -32,7 +36,7 @@ def restart_workers(cluster):
 @pytest.mark.parametrize(
     ("job", "microbatch_count"),
     [
-        (create_job(layers=CHECKPOINTED_LAYERS, loss="masked", optimizer="adamw"), 4),
+        (create_job(DeclaringModel, layers=CHECKPOINTED_LAYERS, loss="masked", optimizer="adamw"), 4),
         (create_job(layers=STATEFUL_LAYERS, loss="masked", optimizer="adamw"), 1),
         (create_job(ProcessModel, action="log_with_attributes", threshold=0), 4),
     ],

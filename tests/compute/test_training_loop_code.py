@@ -621,6 +621,8 @@ def test_model_whose_result_differs_for_one_row_gets_larger_microbatches(tmp_pat
 
 
 class NoisyNormalization(Base):
+    allows_microbatch_effects = True
+
     def build_unsplit(self):
         return nn.Sequential(Dense(), nn.Dropout(), nn.BatchNorm1d(LENGTH), Dense())
 

@@ -13,6 +13,7 @@ CRASH_VALUE, HANG_VALUE = -1000, -2000
 
 class NormalizedRegressor(Regressor):
     source_modules = (__name__, *Regressor.source_modules)
+    allows_microbatch_effects = True
 
     def build_stage(self, stage, stage_count):
         layers = [

@@ -56,7 +56,7 @@ class Placeholders(TorchDispatchMode):
         def replace_parameter(module: nn.Module, name: str, parameter: nn.Parameter) -> Any:
             if parameter not in replacements:
                 is_dense = type(parameter) is nn.Parameter and parameter.layout is torch.strided
-                if not is_dense or parameter.is_meta or self._contains_tensor(parameter):
+                if not is_dense or parameter.is_meta or self.contains_tensor(parameter):
                     return None
                 replacements[parameter] = nn.Parameter(self._create_like(parameter), parameter.requires_grad)
                 vars(replacements[parameter]).update(vars(parameter))
@@ -78,13 +78,13 @@ class Placeholders(TorchDispatchMode):
         """In this context, autograd does not keep every layer's attention mask."""
 
         def describe_tensor(tensor: torch.Tensor) -> torch.Tensor:
-            if tensor.nbytes >= _MIN_RELEASED_BYTES and not self._contains_tensor(tensor):
+            if tensor.nbytes >= _MIN_RELEASED_BYTES and not self.contains_tensor(tensor):
                 release_freed_memory()  # glibc does not reuse an aligned block for one of the same size.
             return _create_meta_tensor(tensor)
 
         return torch.autograd.graph.saved_tensors_hooks(describe_tensor, self._create_like)
 
-    def _contains_tensor(self, tensor: torch.Tensor) -> bool:
+    def contains_tensor(self, tensor: torch.Tensor) -> bool:
         return tensor.untyped_storage() in self._storages
 
     def _create_like(self, tensor: torch.Tensor) -> torch.Tensor:
@@ -98,7 +98,7 @@ class Placeholders(TorchDispatchMode):
 
     def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         options, name = kwargs or {}, operator.overloadpacket.__name__
-        are_placeholders = list(map(self._contains_tensor, list_operands((*args, *options.values()))))
+        are_placeholders = list(map(self.contains_tensor, list_operands((*args, *options.values()))))
         is_view = operator.is_view or torch.Tag.inplace_view in operator.tags
         is_random = torch.Tag.nondeterministic_seeded in operator.tags
         if is_random and name.endswith("_") and args[0].untyped_storage() in self._new_storages:

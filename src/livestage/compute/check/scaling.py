@@ -21,6 +21,7 @@ from livestage.compute.check.profiles import (
     Split,
     StageScaling,
 )
+from livestage.compute.check.shape_audit import audit_example
 from livestage.compute.check.trial import (
     ExampleStep,
     complete_gradients,
@@ -32,6 +33,7 @@ from livestage.compute.delay.limits import check_pass_effects, check_stage
 from livestage.compute.delay.sections import count_section_bytes
 from livestage.compute.executor import TorchStageExecutor, construct_model
 from livestage.compute.step.gradient_codec import GradientCodec
+from livestage.compute.step.losses import UnsplittableError
 from livestage.compute.step.shard_limits import check_loss_weight_known
 from livestage.compute.tensors import decode_arguments
 from livestage.protocol.digests import Buffer
@@ -78,6 +80,15 @@ def measure_scaling(job: JobConfig, on_progress: ProgressCallback = lambda *_: N
         job, example = replace(job, microbatch_count=1), example.resize(example.spec.row_count, 1)
         measured = (trial := _BlockTrial(plan, example)).measure_blocks(on_progress)
         trial.has_microbatch_effect = True
+    if trial.shard_refusal is None:
+        try:
+            audit_example(
+                replace(job, compute_version=COMPUTE_VERSION, training_mode=plan.config.training_mode),
+                model,
+                example,
+            )
+        except UnsplittableError as error:
+            trial.shard_refusal, trial.has_microbatch_effect = error.reason, True
     blocks = [measured[stage] for stage in plan.stages]
     costs = [(block.state_bytes, block.samples[job.matmul_precision][0].forward_s) for block in blocks]
     splits = {
