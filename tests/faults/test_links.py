@@ -44,6 +44,9 @@ def test_slow_and_flapping_holders_cause_no_stall_and_no_repeated_copy(tmp_path)
                 time.sleep(1)
         run.wait_until(lambda: count_demotions() >= 3, "three demotions")
         assert run.read_events(owner, "copy_started") == []
+        with run.require_no_stall():
+            run.start_nodes(run.stopped_nodes)
+            run.wait_until(lambda: owner in run.get_spares(), "the replacement of the flapping holder")
         assert count_copies(run) <= 1
         run.wait_for_steady_state()
 
@@ -57,7 +60,7 @@ def test_slow_and_flapping_holders_cause_no_stall_and_no_repeated_copy(tmp_path)
             run.wait_for_steady_state()
             assert count_copies(run) <= copy_count + 1
 
-    run_fault_test(tmp_path, run_body, stage_count=3, holders_per_stage=3)
+    run_fault_test(tmp_path, run_body, stage_count=3, holders_per_stage=3, stopped_count=1)
 
 
 @pytest.mark.parametrize("holder_count", [2, 3])
