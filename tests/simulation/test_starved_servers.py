@@ -183,6 +183,10 @@ def test_holder_that_is_repeatedly_silent_is_replaced(down_s: float, up_s: float
         assert simulation.scheduler.coverage["learner_added"] <= 4 + 2
 
 
+def test_unstable_servers_do_not_replace_each_other() -> None:
+    assert run_seed(1244).violation is None
+
+
 @pytest.mark.parametrize(("holder_count", "spare_count"), [(5, 1), (6, 0)])
 def test_holder_with_a_slow_disk_loses_its_shard_and_yields_to_a_spare(
     holder_count: int, spare_count: int

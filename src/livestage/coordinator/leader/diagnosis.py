@@ -176,6 +176,8 @@ class Diagnosis:
                 continue
             holders = self._fleet.stages[worker.member.stage or 0].holders
             if any(other.is_responsive and other is not worker for other in holders):
+                if name in self._outages and not self.is_unstable(name):
+                    self._context.environment.log_event("worker_unstable", worker=name)
                 self._outages[name] = _Outages(name in self._outages, now)
 
 

@@ -1,6 +1,6 @@
 """Finds the live holders whose work does not reach commits. Placement does not count them.
 
-Such a holder lacks links or CPU time, withholds a vote, contradicts its peer, keeps failing or is late in
+Such a holder lacks links or CPU time, withholds a vote, contradicts its peer or is late in
 every step. Its own progress ends that, and a new generation does not. `diagnosis.py` says who only waits.
 
 P4's 30 s fit one copy of a large state, but not two in series. So a step that waits for a copy runs once
@@ -167,9 +167,7 @@ class Effectiveness:
             return f"casts no vote for step {step}"
         if self._is_tie_lasting and name in self._list_tied_holders(stage):
             return f"and another holder compute different results for step {self._state.head + 1}"
-        if name in self._late_holders.evidence_times:
-            return "delays every commit"
-        return "is repeatedly silent, starved or behind" if self._diagnosis.is_unstable(name) else None
+        return "delays every commit" if name in self._late_holders.evidence_times else None
 
     def _list_tied_holders(self, stage: int) -> list[str]:
         """If the stage's further holders have not decided the tie either, only one of them counts."""

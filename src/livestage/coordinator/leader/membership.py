@@ -157,8 +157,6 @@ class Membership:
         for name, server in roster.servers.items() if roster.is_sharded else ():
             server.lasting_slowdown = self._assignments.speeds.get_lasting_slowdown(name)
             server.has_changed_stage = self._assignments.speeds.has_changed_stage(name)
-        for server in roster.servers.values():
-            observation.observe_diagnosis(server, self._diagnosis, now)
         for name in self._effectiveness.problems.keys() & roster.servers.keys():
             server, report = roster.servers[name], self._fleet.workers[name].report
             server.is_effective = False
@@ -166,6 +164,8 @@ class Membership:
                 server.version = report.durable_version  # It has returned to a checkpoint since its vote.
         for name in self._reachability.list_undialable_workers():
             observation.observe_dial_failure(roster, roster.servers[name])
+        for server in roster.servers.values():
+            observation.observe_diagnosis(server, self._diagnosis, now)
         return roster
 
     def create_forecast(self, roster: Roster) -> DrainForecast:

@@ -136,6 +136,11 @@ def _is_acceptable(plan: StagePlan, server: Server) -> bool:
     if not plan.is_short:
         is_better = server.is_reliable and (server.is_fast or len(plan.effective) < plan.target)
         return not server.is_cooling_down if plan.has_vacancy else is_better
+    if (
+        server.is_unstable
+        and count_hosts(s for s in plan.members if s.is_effective or s.is_unstable) >= QUORUM_SIZE
+    ):
+        return False
     if server.is_cooling_down and plan.hosts and plan.stall_s > 0:
         return False
     return server.host not in plan.hosts and (server.is_dialable or count_hosts(plan.members) < QUORUM_SIZE)

@@ -51,6 +51,8 @@ class Server:
     is_starved: bool = False
     """See `Diagnosis.excluded_names`. It counts as an absent server, except as a stored copy and a source."""
     starved_s: float = 0.0
+    is_unstable: bool = False
+    """It keeps dropping out, but works in between. As a member, it is ineffective for that reason only."""
     is_dialable: bool = True
     dial_results: Mapping[str, bool] = field(default_factory=dict)
     """Whether this worker could dial each of those peers."""
