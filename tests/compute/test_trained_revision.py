@@ -4,8 +4,12 @@ import pytest
 import torch
 from msgspec.structs import replace
 
+from livestage.compute.model import load_model
 from livestage.compute.state.image_values import read_image_revision
-from livestage.protocol.job import CONVERSION_VERSION
+from livestage.forecasting.evaluation import load_forecaster
+from livestage.forecasting.jobs import create_forecaster_job
+from livestage.protocol.errors import InvalidInputError
+from livestage.protocol.job import COMPUTE_VERSION, CONVERSION_VERSION
 from tests.compute import delayed
 from tests.compute.pipeline import LocalPipeline, create_executor
 from tests.compute.revisions import (
@@ -98,3 +102,21 @@ def test_split_keeps_the_export_until_a_step_trains(tmp_path, is_updated_first, 
     weights = split.load_weights(tmp_path)
     assert weights["2.gain"].unique().item() == NEW_OPTIONS["gain"]
     torch.testing.assert_close(weights, unsplit.load_weights(tmp_path), rtol=1e-5, atol=1e-6)
+
+
+@pytest.mark.parametrize("stage_counts", [(1,), (2,), (2, 1)], ids=str)
+def test_export_with_new_tensors_gives_no_forecast_until_a_step_trains(tmp_path, stage_counts):
+    job = replace(create_forecaster_job(1, block_count=2), compute_version=COMPUTE_VERSION)
+    pipeline = LocalPipeline(job)
+    batch, path = load_model(job).create_example_batch(), tmp_path / "export.safetensors"
+    pipeline.run_step(batch)
+    split_pipeline(pipeline, tmp_path, 1, 2)
+    assert load_forecaster(pipeline.export(path)).options.block_count == 2
+    for number, stage_count in enumerate(stage_counts, 2):
+        split_pipeline(pipeline, tmp_path, number, stage_count, block_count=3)
+        pipeline.run_step(batch, is_skipped=True)
+        for is_full_state in (False, True):
+            with pytest.raises(InvalidInputError, match="has untrained tensors"):
+                load_forecaster(pipeline.export(path, full_state=is_full_state))
+    pipeline.run_step(batch)
+    assert load_forecaster(pipeline.export(path)).options.block_count == 3

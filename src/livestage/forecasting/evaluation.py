@@ -54,6 +54,7 @@ from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.job import JobConfig, MatmulPrecision
 from livestage.protocol.text import format_names
 from livestage.storage.snapshots import SnapshotReader
+from livestage.storage.state_layout import UNTRAINED_TENSORS_KEY
 
 _MIN_BYTES_PER_THREAD = 1 << 20
 _MIN_META_BUILD_BYTES = 64 << 20
@@ -288,8 +289,14 @@ def _load_float_forecaster(snapshot: Path, job_path: Path | None) -> Forecaster:
         with safetensors.safe_open(snapshot, framework="pt") as file:
             names = [name for name in list(file.keys()) if not name.startswith("livestage/")]
             weights = {name: file.get_tensor(name) for name in names}
+            metadata = file.metadata() or {}
     except (OSError, safetensors.SafetensorError) as error:
         raise InvalidInputError(f"snapshot {str(snapshot)!r} cannot be read: {error}") from error
+    if UNTRAINED_TENSORS_KEY in metadata:
+        raise InvalidInputError(
+            f"snapshot {str(snapshot)!r} has untrained tensors from `update --initialize-missing`; use an "
+            "earlier export, or export again once a step has trained"
+        )
     job = None if job_path is None else load_config(job_path, JobConfig)
     if job is not None and job.model != FORECASTER_MODEL:
         with SnapshotReader(snapshot) as reader:

@@ -29,6 +29,7 @@ from livestage.storage.state_layout import (
     BUILD_VERSION_KEY,
     DTYPE_SIZES,
     IMPORT_SEEDS_KEY,
+    UNTRAINED_TENSORS_KEY,
     StateLayout,
     StateTrailer,
     TensorEntry,
@@ -97,6 +98,8 @@ def plan_snapshot(
     for key in (BUILD_VERSION_KEY, IMPORT_SEEDS_KEY):
         if trailers and (value := trailers[0].find_integer(key)):
             metadata[key] = value
+    if any(trailer.find_integer(UNTRAINED_TENSORS_KEY) for trailer in trailers):
+        metadata[UNTRAINED_TENSORS_KEY] = "1"
     if hash_seed is not None:
         metadata[_HASH_SEED_KEY] = hash_seed
     if full_state:
@@ -212,6 +215,7 @@ class SnapshotReader:
             self.has_legacy_build = self.step is not None and BUILD_VERSION_KEY not in metadata
             """Whether it is an export of a job without `build_version`."""
             self.uses_import_seeds = IMPORT_SEEDS_KEY in metadata
+            self.has_untrained_tensors = UNTRAINED_TENSORS_KEY in metadata
             self.hash_seed = metadata.get(_HASH_SEED_KEY)
             """The `PYTHONHASHSEED` of the exported job, if its manifest has one."""
             version = metadata.get(_VERSION_KEY, str(SNAPSHOT_FORMAT_VERSION))

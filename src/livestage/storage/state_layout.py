@@ -27,6 +27,8 @@ BUILD_VERSION_KEY = "livestage_build_version"
 """In an image's values and a snapshot's metadata, if the job has a `build_version`."""
 IMPORT_SEEDS_KEY = "livestage_import_seeds"
 """Likewise, with the value 1, if the job has `uses_import_seeds`."""
+UNTRAINED_TENSORS_KEY = "livestage_untrained_tensors"
+"""Likewise, with the value 1, from a new split that extends the `state_dict` until the next update."""
 TENSOR_ALIGNMENT = 64
 DTYPE_SIZES = {
     **dict.fromkeys(["F64", "I64", "U64"], 8),

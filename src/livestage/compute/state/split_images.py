@@ -14,7 +14,7 @@ from livestage.compute.state.values import ExactValues, decode_values, encode_va
 from livestage.compute.tensors import read_tensor_bytes, view_as_bytes
 from livestage.protocol.state import StateImage
 from livestage.storage.snapshots import SnapshotReader
-from livestage.storage.state_layout import TensorEntry, read_trailer
+from livestage.storage.state_layout import UNTRAINED_TENSORS_KEY, TensorEntry, TensorKind, read_trailer
 
 
 def create_split_image(state: StageState, reader: SnapshotReader, stage: int) -> StateImage:
@@ -25,6 +25,9 @@ def create_split_image(state: StageState, reader: SnapshotReader, stage: int) ->
     digests = {entry.name: compute_tensor_digest(buffer) for entry, buffer in buffers.items()}
     values[BASELINE_KEY] = replace(baseline, buffers=baseline.buffers | digests).encode()
     values[REVISION_KEY] = decode_values(reader.get_trailer(0).values).get(REVISION_KEY, 0)
+    names = {entry.name for entry in layout.entries if entry.kind is TensorKind.WEIGHT}
+    if reader.has_untrained_tensors or names.difference(reader.tensor_names):
+        values[UNTRAINED_TENSORS_KEY] = 1
     values["optimizer"] = ExactValues(values["optimizer"])
     encoded = layout.encode_trailer(encode_values(values))
     target = ImageBuffer.allocate(layout, layout.trailer_offset + len(encoded))
