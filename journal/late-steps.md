@@ -15,7 +15,7 @@ So the leader blamed stage 0, and the watchdog reported a model error. Local clu
 | Starved | The worker's own measurement | Shards of all listed steps, layouts, replica order, stream sources, the watchdog, speeds |
 | `starved_stages` | Fewer than two hosts with CPU time | Nobody else is blamed, no shard gets further holders, donors leave at once, and the step is no sample of the clock |
 | `excluded_names` | A starved spare at once, a member after 1 s | Placement treats it as absent, with the same grace period. Its copy waits, and it is not promoted. It remains a stored copy and a source |
-| Unstable | Two outages less than 60 s apart: silence, exclusion or demotion | It is ineffective, so a reliable server replaces it |
+| Unstable | Two outages less than 60 s apart: silence, exclusion or demotion | Placement counts it as ineffective, so a reliable server replaces it |
 | Delaying | It has its inputs, and casts no vote. One that is cut off counts only while no holder computes | `Effectiveness`, whose clock runs only for these |
 
 This replaced `Effectiveness`'s search for a blocking stage and its tests of readiness, the repair's own reading of starvation, and `are_all_computing`.
@@ -53,7 +53,10 @@ Real processes on one host, one run each:
 | What a busy process loses beside a starved holder of three, in its first 12 s | 14 to 24% | 6.0% |
 | The same over 40 s, and earlier over 75 s | 11% | 3.3% |
 
-COSTS
+**Cost of an undisturbed step.** A worker with idle priority reads `/proc/stat` once a tick, which takes 88 µs with 32 cores, or 0.09% of a core. The leader makes one more pass over the workers in each review.
+`radio_competitor.py --competitor none` ran 25, 26 and 27 steps in 10 s on 39ddf362, and 17, 28 and 23 on this tree, alternately. The host's other cores were saturated, so that neither shows nor excludes a cost.
+
+**Simulator.** 620 seeds of the usual profiles passed before and after, with 1,597 and 1,633 copies, and a longest wait of 21.0 s. So did 144 seeds with starvation.
 
 ## Wrong guesses
 
@@ -61,6 +64,7 @@ COSTS
 - **A starved holder is needed if too few others respond.** Two holders that compute all shards fill their links, and one late heartbeat gave eight starved holders work for 0.4 s. Only silence counts now.
 - **Starvation ends with 10% of idle time in 0.5 s.** A pause of 50 ms in the load was enough for that. Each tick of the 0.5 s must have it.
 - **Reporting the disk's latency for blame.** The holder was blamed, but without a spare it kept its shard, and steps took 4 s instead of 1.1 s.
+- **An unstable holder is like any ineffective one.** A stage with two of them took any server, and two unstable ones exchanged roles twice a second in seed 1244. Now none replaces another.
 
 ## Open
 
