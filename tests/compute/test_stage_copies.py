@@ -231,7 +231,8 @@ def test_global_tensor_that_grows_with_each_step_is_refused():
 @pytest.mark.parametrize(
     ("layer", "counts"), [("RowNormalization", [1, 1, 1, 3, 4]), ("Gate", [1, 2, 3, 4, 4])]
 )
-def test_only_a_model_that_fails_on_one_row_gets_fewer_microbatches(layer, counts):
+def test_only_a_model_that_fails_on_one_row_gets_fewer_microbatches(layer, counts, monkeypatch):
+    monkeypatch.setattr(models.Split, "allows_microbatch_effects", layer == "RowNormalization")
     manifest = build_manifest(create_job(microbatch_count=4, module_class="WithFirst", layer=layer))
     batches = [BatchRecord(1, b"", row_count, "producer", 1) for row_count in (1, 2, 3, 7, 8)]
     assert [plan_step(manifest, batch).microbatch_count for batch in batches] == counts
