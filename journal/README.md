@@ -52,6 +52,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [How many holders a stage has](holder-count.md)
 - [Stages that did not regain their holders](redundancy.md)
 - [Keeping a stage whose holders all leave](drain-deadlines.md)
+- [Why a step is late](late-steps.md)
 
 ## Migration, export and recovery
 
@@ -65,6 +66,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [Restart time at any load](restart-time.md)
 - [Automatic snapshots](automatic-snapshots.md)
 - [Backups](backups.md)
+- [When a learner is too slow](slow-learners.md)
 
 ## Shards
 
@@ -143,6 +145,8 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [A stored schema for CSV input](feed-schema.md)
 - [The feed's position and the identity of files](feed-identity.md)
 - [The forecaster and its sized variants](forecaster.md)
+- [Outliers in a forecast's history](forecast-outliers.md)
+- [One rule for each fault, in all sources](source-rules.md)
 
 ## Operations
 
@@ -152,6 +156,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [False health reports](false-health-reports.md)
 - [Stalls and loss spikes on the dashboard](curve-extremes.md)
 - [The curve of trimmed steps, and loading stages](trimmed-curve.md)
+- [The limits of access control that remain](access-limits.md)
 
 ## Tests, audits and reviews
 
@@ -172,6 +177,7 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 - [The size of the source](source-size.md)
 - [A new user's trial](new-user-trial.md)
 - [The regression scripts and scenarios on 0.5.0](bugs/regression-scripts-and-scenarios.md)
+- [Limits that no rule removes](undecidable-limits.md)
 
 ## Bugs
 
@@ -834,3 +840,90 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Backups, splits and rollbacks together](bugs/backups-splits-and-rollbacks-together.md)
 - [Predictions, validations and exports beside other features](bugs/predictions-beside-other-features.md)
 - [A lost state file changes the model's columns](bugs/lost-state-file-changes-columns.md)
+- [The forecaster trained again on a moved file](bugs/archived-file-becomes-new-series.md)
+- [An attribute that was built with a buffer halted the job once the buffer was reassigned](bugs/attribute-of-a-reassigned-buffer-halts.md)
+- [A periodic backup deleted files under a running `restore --log-only`](bugs/backup-deletes-files-of-extraction.md)
+- [`history carry-over` repeated data that was fed again](bugs/carry-over-repeats-data-fed-again.md)
+- [A corrected value was averaged with the deleted one](bugs/corrected-value-was-averaged.md)
+- [After a counter's poll period was raised, no new row was used](bugs/counter-ignored-a-longer-poll-period.md)
+- [A cut link between two shards' sources tripled the commit interval every five steps](bugs/cut-link-raises-stuck-timeout.md)
+- [With `update_delay`, the forecaster refused weights of another zone or scale](bugs/delayed-job-refused-weights-of-another-zone.md)
+- [With `update_delay`, a spike in step 12 was trained on](bugs/delayed-spike-in-step-12.md)
+- [A drain waited for a slow spare beside fast ones, and lost its stage](bugs/drain-waits-for-slow-spare.md)
+- [An emptied S3 prefix counted as an outage](bugs/empty-s3-prefix-is-outage.md)
+- [An empty CSV spool became a source of JSON lines](bugs/empty-spool-changes-format.md)
+- [An export after `--initialize-missing` forecast with random layers](bugs/export-has-untrained-tensors.md)
+- [A trim that failed on a disk error blocked rollbacks to earlier steps](bugs/failed-trim-blocks-rollbacks.md)
+- [`--steps` never trained on the rows after the last full batch](bugs/fixed-steps-omit-last-rows.md)
+- [A fleet on several hosts committed on one](bugs/fleet-commits-on-one-of-its-hosts.md)
+- [`/v1/forecasts` refused 256 series with ordinary names](bugs/forecast-query-of-256-series-refused.md)
+- [`forecast --listen` with TLS served anyone](bugs/forecast-server-open-by-default.md)
+- [An edit of the built-in model halted released jobs, and one of its subclass halted none](bugs/forecaster-files-were-frozen.md)
+- [One cell's wrong clock moved all forecasts](bugs/future-row-moved-other-forecasts.md)
+- [After a lost state file, one future row made the forecaster's feed ignore all new rows](bugs/future-row-stopped-the-feed-after-a-lost-state.md)
+- [Inference took half of training's core outside a CPU cgroup](bugs/inference-takes-half-of-training.md)
+- [An interrupted backup to S3 published a partial index](bugs/interrupted-s3-backup-publishes-index.md)
+- [A joined key stayed valid after its name moved to the fleet file](bugs/joined-key-valid-after-move.md)
+- [Kafka had no position where it had no row](bugs/kafka-positions-without-rows.md)
+- [Validation on a Kafka topic scored trained rows](bugs/kafka-validation-overlaps-training.md)
+- [An integer of 2**64 in a request ended the leader](bugs/large-integer-ends-leader.md)
+- [After one outlier in the last row, the whole forecast stayed at the outlier](bugs/last-outlier-pinned-the-forecast.md)
+- [`validate --follow` scored each slot from its first poll only](bugs/live-score-used-an-incomplete-slot.md)
+- [A holder with a flapping link or a slow disk was never replaced](bugs/lossy-holder-is-never-replaced.md)
+- [A lost state file after a batch of 1,000 files stopped the feed](bugs/lost-state-after-many-files.md)
+- [A malformed JSON line withheld the rest of its file](bugs/malformed-json-line-withholds-file.md)
+- [Moving one split point halted a job with a stock scheduler](bugs/moved-split-point-halts-job.md)
+- [One new cell made `evaluate` report a worse model as better](bugs/new-cell-inflated-the-improvement.md)
+- [A coordinator with a new disk never got the batch index of trimmed steps](bugs/new-disk-lacks-batch-index.md)
+- [Records with a new field were skipped as invalid](bugs/new-fields-skipped-as-invalid.md)
+- [A stream dropped the old rows of a file that starts with its newest](bugs/newest-first-file-loses-old-rows.md)
+- [A notice for a learner discarded its copy, although the holders left earlier](bugs/notice-discards-learner.md)
+- [Reissued and removed keys worked until a file was copied by hand](bugs/obsolete-keys-need-a-copied-file.md)
+- [One record blocked its topic, also with `on_invalid = "skip"`](bugs/one-record-blocks-topic.md)
+- [Corrected rows of one cell ended serving and training for all cells](bugs/one-resent-cell-stopped-all-forecasts.md)
+- [An open quote withheld the rest of a CSV file](bugs/open-quote-withholds-file.md)
+- [With `log_scale`, a short outage raised `q0.9` by a factor of 10^8](bugs/outage-inflated-the-upper-quantile.md)
+- [A file that started within a fed one was fed again](bugs/overlapping-files-fed-twice.md)
+- [Two callers of `safe-to-stop` were both approved](bugs/overlapping-stop-approvals.md)
+- [A paced feed of hourly rows trained for 15 minutes of each hour](bugs/paced-feed-paused-between-rows.md)
+- [One holder's exception in the build or the load failed a prediction](bugs/prediction-reports-unconfirmed-build-error.md)
+- [A producer's certificate could submit under any name](bugs/producer-submits-under-any-name.md)
+- [Deleted samples hid late ones in Prometheus](bugs/prometheus-deletion-hides-late-samples.md)
+- [A read error looked like an empty file](bugs/read-error-looks-like-empty-file.md)
+- [The leader kept every refused upload in memory](bugs/refused-uploads-exhaust-leader-memory.md)
+- [A removed worker's key stayed valid if its name was used again](bugs/removed-key-valid-if-name-is-reused.md)
+- [A renewal kept the private key of every joined worker](bugs/renewal-keeps-joined-keys.md)
+- [A rerun during a halt blocked the drain of a healthy stage](bugs/rerun-during-halt.md)
+- [A restart directly after a split's commit deleted a stage's only copies](bugs/restart-after-split-loses-stage.md)
+- [A restore silently removed the coordinators that an old `client.toml` lacked](bugs/restore-drops-added-coordinators.md)
+- [After a restore, one coordinator's crash stopped the job](bugs/restore-leaves-log-on-one-disk.md)
+- [A restore undid a change of coordinators that was made on the empty disks](bugs/restore-undoes-coordinator-change.md)
+- [A restore undid later revocations](bugs/restore-undoes-revocations.md)
+- [`log resubmit` failed for any job that had had a new split](bugs/resubmit-fails-after-split.md)
+- [A revoked operator's tokens stayed valid](bugs/revoked-operator-keeps-tokens.md)
+- [Row counts, row indices, reshapes and batch normalization trained wrongly in microbatches](bugs/row-dependence-trains-wrongly.md)
+- [Rows were submitted before their checksum](bugs/rows-before-their-checksum.md)
+- [A running feed kept its batch size after an update](bugs/running-feed-keeps-batch-size.md)
+- [A change of an S3 object within one second was missed](bugs/s3-change-within-one-second.md)
+- [`--follow` trained on an object's cut last line](bugs/s3-follow-reads-cut-line.md)
+- [`evaluate` scored forecasts with the hindsight of revised known columns](bugs/scores-used-revised-plans.md)
+- [`validate` scored a forecast of 60 times the traffic as almost exact](bugs/scores-were-clipped.md)
+- [A second host's source with the same name gave the forecaster no batch](bugs/second-source-of-a-producer-was-not-trained.md)
+- [A single coordinator never led again behind an unreadable header](bugs/single-log-stops-at-unreadable-header.md)
+- [A step without an update stored untrained weights under the newest options](bugs/skipped-step-relabels-weights.md)
+- [Slots did not follow absolute time](bugs/slots-drifted-from-their-times.md)
+- [The start or a stall of a copy made an ample notice look too short](bugs/slow-start-forecast.md)
+- [A new split stored untrained weights under its own options](bugs/split-relabels-weights.md)
+- [One worker that the command could not dial made a new split fail after a pause of 60 s](bugs/split-waits-for-unreachable-worker.md)
+- [A starved call halted the job as a model error](bugs/starved-call-halts-as-model-error.md)
+- [Starved holders stopped training, and the leader blamed a stage that only waited](bugs/starved-holders-stop-training.md)
+- [With `interval`, a cell that started to carry traffic ended the feed](bugs/stated-interval-refused-valid-series.md)
+- [Superseded files of Delta Lake, Iceberg and Hudi counted as data](bugs/table-logs-ignored.md)
+- [A killed join left the token's key on the worker's disk](bugs/token-left-on-disk.md)
+- [A revision's trial loaded the newest standby, not its own](bugs/trial-loads-another-standby.md)
+- [An unportable operator in a rare branch committed](bugs/unportable-operator-in-rare-branch.md)
+- [With one computation of each shard, a slow holder stayed for a minute](bugs/unraced-slow-holder-stays.md)
+- [`update` accepted an optimizer that the job's learning-rate scale forbids](bugs/update-halts-scaled-job.md)
+- [A validation ran new code or options on weights that they had not trained](bugs/validation-runs-new-code-on-old-weights.md)
+- [A backup without a current snapshot was reported as verified](bugs/verified-backup-without-snapshot.md)
+- [A successor from a weights-only export repeated all rows without the feed's state](bugs/weights-successor-without-feed-state.md)
