@@ -91,7 +91,9 @@ class RevisionMerge:
     ) -> None:
         self._config, self._context, self._module_state = config, context, module_state
         self._optimizer, self._attributes, self._initial = optimizer, attributes, initial
-        self._schedule = Schedule(optimizer, attributes, module_state, global_variables.generators)
+        self._schedule = Schedule(
+            optimizer, attributes, module_state, global_variables.generators, config.has_schedule_fixes
+        )
         self._settings = decode_values(initial.create_baseline().settings)
         # A further build is slow, and the switch to a revision repeats what its trial asked for.
         self._describe_variant = functools.cache(self._build_variant_baseline)

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 import torch
 from torch.optim.lr_scheduler import LambdaLR, ReduceLROnPlateau
@@ -27,18 +27,31 @@ _METADATA_PROPERTIES = ("requires_grad", "grad_fn", "dtype", "shape", "ndim")
 _METADATA_GETTERS = [getattr(torch.Tensor, name).__get__ for name in _METADATA_PROPERTIES]
 
 
-class _HiddenTensors(TorchFunctionMode):
-    """Raises `LookupError` from every operation on one of `tensors`, except `_METADATA_GETTERS`."""
+class _RejectingState(dict[str, Any]):
+    """Replaces a parameter's optimizer state. It passes a scheduler's type checks, and reports each use."""
 
-    def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
+    def __init__(self, reject_use: Callable[[], NoReturn]) -> None:
+        self._reject_use = reject_use
+
+    def _reject(self, *args: Any, **kwargs: Any) -> NoReturn:
+        self._reject_use()
+
+    __contains__ = __getitem__ = __iter__ = __len__ = __eq__ = __ne__ = __setitem__ = _reject
+    copy = get = items = keys = values = pop = setdefault = _reject
+
+
+class _HiddenTensors(TorchFunctionMode):
+    """Calls `reject_use` for every operation on one of `tensors`, except `_METADATA_GETTERS`."""
+
+    def __init__(self, tensors: Iterable[torch.Tensor], reject_use: Callable[[], NoReturn]) -> None:
         super().__init__()
-        self._ids = set(map(id, tensors))
+        self._ids, self._reject_use = set(map(id, tensors)), reject_use
 
     def __torch_function__(
         self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
         if func not in _METADATA_GETTERS and not self._ids.isdisjoint(map(id, tree_leaves((args, kwargs)))):
-            raise LookupError("a recomputed schedule has no parameters or buffers of earlier steps")
+            self._reject_use()
         return func(*args, **(kwargs or {}))
 
 
@@ -60,8 +73,12 @@ class Schedule:
         attributes: AttributeState,
         module_state: ModuleState,
         generators: list[tuple[str, Generator]],
+        detects_handled_reads: bool,
     ) -> None:
-        """`generators` are the model's global ones."""
+        """`generators` are the model's global ones. `detects_handled_reads` is false for earlier releases,
+        which recomputed a scheduler that tolerates the absence of the trained state.
+        """
+        self._detects_handled_reads, self._has_used_trained_state = detects_handled_reads, False
         self._optimizer, self._attributes, self._generators = optimizer, attributes, generators
         self._module_state = module_state
         self.initial = ScheduleVersion(0, StoredAttributes(), self._encode_settings())
@@ -142,14 +159,26 @@ class Schedule:
         """Earlier steps saw other values, and the current ones share memory with an immutable image."""
         state, parameters = self._optimizer.state, [*self._optimizer.names, *self._optimizer.placeholders]
         stored = {parameter: state[parameter] for parameter in parameters if parameter in state}
-        state.update(dict.fromkeys(stored, object()))
+        if self._detects_handled_reads:  # A parameter without state here can have one in another stage.
+            state.update(dict.fromkeys(parameters, _RejectingState(self._reject_use)))
+        else:
+            state.update(dict.fromkeys(stored, object()))
+        self._has_used_trained_state = False
         try:
-            with _HiddenTensors([*parameters, *self._module_state.buffers.values()]):
+            with _HiddenTensors([*parameters, *self._module_state.buffers.values()], self._reject_use):
                 yield
+            if self._has_used_trained_state and self._detects_handled_reads:
+                self._reject_use()  # The scheduler has caught the error.
         finally:
             for parameter in parameters:
                 state.pop(parameter, None)
             state.update(stored)
+
+    def _reject_use(self) -> NoReturn:
+        self._has_used_trained_state = True
+        raise LookupError(
+            "a recomputed schedule has no parameters, buffers or optimizer state of earlier steps"
+        )
 
     def _take_steps(self, start: int, stop: int) -> None:
         """Most schedulers derive each rate from the previous one, so they must take every step."""
