@@ -54,6 +54,18 @@ def test_withdrawal_keeps_the_base_step_that_another_trim_relies_on(
         assert leader.leader.state.settings.base_step == expected_step
 
 
+@pytest.mark.xfail(strict=True, reason="only the granting leader knows that no other trim relies on the step")
+def test_withdrawal_after_a_change_of_the_leader_restores_the_base_step() -> None:
+    with create_simulation() as simulation:
+        simulation.warm_up()
+        wait_until(simulation, lambda: simulation.history.head > 4)
+        cluster, follower = simulation.cluster, get_followers(simulation)[0]
+        assert request_trim(simulation, follower, 3).refusal is None
+        cluster.kill_node(cluster.get_leader())
+        wait_until(simulation, lambda: follower.process.machine.node.poll_trim_request(TrimRequest(2, 0, 1)))
+        assert cluster.get_leader().process.machine.node.leader.state.settings.base_step == 0
+
+
 def test_peers_copy_a_newer_base_once_they_run_and_have_the_space() -> None:
     with create_simulation() as simulation:
         simulation.warm_up()
