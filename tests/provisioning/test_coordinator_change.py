@@ -6,12 +6,19 @@ import sys
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
+from livestage.backup.creation import create_backup
+from livestage.backup.locations import DirectoryLocation
+from livestage.backup.restoration import restore_backup
+from livestage.client import Client
 from livestage.client.errors import ConflictError, WaitTimeoutError
 from livestage.client.stopped_job import StoppedJob
+from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import LivestageError
 from livestage.provisioning.coordinator_change import CoordinatorChange
 from livestage.provisioning.etcd_config import ETCD_JOIN_CONFIG_NAME, ETCD_REVOCATION_LIST_NAME
+from livestage.provisioning.fleet import load_applied_fleet
 from livestage.testbed.cluster import LocalCluster
 from tests.commands import run_command
 from tests.operations.helpers import Producer, commit_batches, create_job
@@ -128,3 +135,46 @@ def test_restore_keeps_a_change_that_was_made_on_the_empty_disks(tmp_path):
         run_command("restore", tmp_path / "backups", cluster=cluster)
         assert commit_batches(cluster.client, 1) == 3
         assert {item.name for item in cluster.client.get_status().coordinators} == set(names)
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
+def test_restore_on_coordinators_with_other_addresses(tmp_path):
+    with LocalCluster(tmp_path, create_job(), 2, store="etcd") as cluster:
+        commit_batches(cluster.client, 2)
+        run_command("backup", tmp_path / "backups", cluster=cluster)
+        fleet = load_applied_fleet(tmp_path)
+        port_keys = ("port", "api_port", "etcd_client_port", "etcd_peer_port")
+        hosts = tuple(
+            replace(host, **{key: 17040 + 10 * index + offset for offset, key in enumerate(port_keys)})
+            for index, host in enumerate(fleet.coordinators)
+        )
+        save_config(path := tmp_path / "edited.toml", replace(fleet, coordinators=hosts))
+        arguments = ("init", "--for-restore", "--fleet", path, "--output", tmp_path)
+        assert "needs no restore" in run_command(*arguments, exit_code=1).stderr
+        assert load_applied_fleet(tmp_path) == fleet
+
+        cluster.kill_nodes(cluster.node_names)
+        run_command(*arguments)
+        cluster.restart_with_empty_disks()
+        run_command("restore", tmp_path / "backups", cluster=cluster)
+        with Client.from_file(tmp_path / "operator" / "client.toml") as client:
+            assert set(client.config.coordinators) == {host.get_endpoint() for host in hosts}
+            assert commit_batches(client, 1) == 3
+            assert len(client.get_status().voters) == 3
+
+
+def test_restore_refuses_a_client_without_a_coordinator_that_was_added_after_the_backup(tmp_path):
+    location = DirectoryLocation(tmp_path / "backups")
+    with LocalCluster(tmp_path / "cluster", create_job(), 2, coordinator_count=1) as cluster:
+        commit_batches(cluster.client, 2)
+        backup = create_backup(cluster.client, location, keep_count=1).backup
+        edit_fleet(cluster, "coordinator-1", 17040)
+        cluster.start_added_coordinator("coordinator-1")
+        change_coordinators(cluster)
+        cluster.restart_with_empty_disks()
+        outdated_config = replace(cluster.client.config, coordinators=cluster.client.config.coordinators[:1])
+        with Client(outdated_config) as outdated, pytest.raises(ConflictError, match=r"lacks.*coordinator-1"):
+            restore_backup(outdated, location, backup)
+        run_command("restore", location.url, cluster=cluster)
+        assert commit_batches(cluster.client, 1) == 3
+        assert len(cluster.client.get_status().voters) == 2

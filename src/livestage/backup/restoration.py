@@ -190,6 +190,12 @@ def _select_upload_targets(backup: Backup, reports: Reports) -> list[str]:
 
 def _check_unlisted_coordinators(client: Client, backup: Backup, reports: Reports) -> None:
     """The job gets the client's coordinators. Another that is known was removed, unless it still answers."""
+    if names := {name for report in reports.values() for name in report.fleet_coordinators} - {*reports}:
+        raise ConflictError(
+            f"client.toml lacks the fleet file's coordinators {format_names(sorted(names))}, which the "
+            "restore would remove from the job. Use the current client.toml and node directories, which "
+            "`livestage init --for-restore` writes if `change-coordinators` has not ended"
+        )
     known = {endpoint for item in _list_coordinator_sets(backup, reports) for endpoint in item.endpoints}
     running_names = set()
     for endpoint in (endpoint for endpoint in known if endpoint.name not in reports):

@@ -29,6 +29,9 @@ def initialize_fleet(
         list[str] | None,
         typer.Option("--reissue", metavar="NAME", help="Update, and replace this node's or operator's keys."),
     ] = None,
+    is_for_restore: Annotated[
+        bool, typer.Option("--for-restore", help="Update, with any coordinators, after their disks are lost.")
+    ] = False,
 ) -> None:
     """Write certificates and configuration: one directory for each node and one for each operator."""
     from livestage.protocol.config_files import load_config
@@ -47,12 +50,13 @@ def initialize_fleet(
         update_fleet,
     )
     from livestage.provisioning.obsolete_keys import send_obsolete_keys
+    from livestage.provisioning.restore_preparation import prepare_restore
 
     fleet = load_config(fleet_file, FleetConfig)
     hosts = sorted({coordinator.host for coordinator in fleet.coordinators})
     if (fleet.external_store.kind if fleet.external_store else fleet.store) == "sqlite" and len(hosts) > 1:
         raise InvalidInputError(f"store = 'sqlite': it needs all coordinators on one host, not on {hosts}")
-    if is_update or reissued_names:
+    if is_update or reissued_names or is_for_restore:
         if job_file is not None:
             raise InvalidInputError(f"JOB.toml = {str(job_file)!r}: omit it, since an update keeps the job")
         previous = load_applied_fleet(output_directory)
@@ -63,6 +67,10 @@ def initialize_fleet(
                 f"--fleet = {str(fleet_file)!r}: it is the only record of the previous fleet. Copy it out of "
                 f"{output_directory}, undo your changes in the original, and pass the copy"
             )
+        if is_for_restore:
+            prepare_restore(output_directory, fleet, reissued_names or ())
+            print("Copy every node's and client's directory to its machine, and see docs/backups.md#restore.")
+            return
         if names := update_fleet(output_directory, fleet, reissued_names or ()):
             print(f"Wrote {format_names(names)}. Copy each directory to its machine.")
         removed = list_removed_credentials(output_directory, previous, fleet)

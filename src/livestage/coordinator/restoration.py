@@ -70,6 +70,7 @@ def assess_restore(context: Context, node: Node, values: dict[str, bytes]) -> Re
             - {NO_WITNESS}
         ),
         coordinator_set=context.coordinator_set,
+        fleet_coordinators=() if context.coordinator_set.version else context.config.fleet_coordinators,
         joined_keys=state.settings.joined_keys,
         revoked=tuple(sorted(revoked.union(state.settings.revoked, node.revocations.enforced.entries))),
     )

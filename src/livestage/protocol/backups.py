@@ -59,6 +59,8 @@ class RestoreReport(Struct, frozen=True, kw_only=True):
     empty_witnesses: tuple[Witness, ...]
     """Of jobs without a batch, which a fleet starts on empty disks."""
     coordinator_set: CoordinatorSet
+    fleet_coordinators: tuple[str, ...]
+    """Those of its configuration, unless its job has changed its coordinators and so knows them."""
     joined_keys: dict[str, str]
     revoked: tuple[str, ...]
     """Those of its job's settings, as `joined_keys`, and those that workers have from the backup's job."""

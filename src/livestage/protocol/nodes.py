@@ -83,6 +83,8 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     """If the coordinators share a host, the `workers` on other hosts. Commits then need two hosts."""
     clients: tuple[NodeName, ...] = ()
     """No worker may join under these names or those of `workers`, since a revocation applies to a name."""
+    fleet_coordinators: tuple[NodeName, ...] = ()
+    """The fleet file's coordinators at its last update. A restore refuses a client that lacks one."""
     is_added: bool = False
     """The job began without this coordinator, which therefore waits until the store lists it."""
 

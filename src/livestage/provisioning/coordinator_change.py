@@ -84,7 +84,8 @@ class CoordinatorChange:
             else:
                 self._change_set(client, request)
             write_coordinator_list(self._directory, self.fleet)
-            self._revoke_removed_members()
+            for message in revoke_removed_coordinators(self._directory, self.fleet):
+                self._report(message)
             for message in send_obsolete_keys(self._directory, self.fleet):
                 self._report(message)
 
@@ -103,19 +104,6 @@ class CoordinatorChange:
 
         with lock_directory(self._directory / AUTHORITY_DIRECTORY):
             asyncio.run(self._run_with_etcd(replace_member))
-
-    def _revoke_removed_members(self) -> None:
-        """A member needs its keys until etcd has removed it."""
-        names = [host.name for host in self.fleet.coordinators]
-        withdraw_moved_keys(self._directory, self.fleet.coordinators)
-        copy_obsolete_keys(self._directory, [self._directory / "nodes" / name for name in names])
-        record_etcd_keys(self._directory, list_credentials(self._directory, self.fleet))
-        removed_names = list_etcd_key_owners(self._directory).difference(names)
-        revoke_etcd_keys(self._directory, removed_names)
-        moved_names = revoke_moved_etcd_keys(self._directory, self.fleet.coordinators)
-        write_etcd_revocation_list(self._directory, names)
-        for message in describe_etcd_revocation(self._directory, removed_names | moved_names):
-            self._report(message)
 
     async def _run_with_etcd(self, function: Callable[[EtcdMembership], Awaitable[None]]) -> None:
         authority = CertificateAuthority.load(self._directory / ETCD_AUTHORITY_DIRECTORY)
@@ -154,6 +142,19 @@ class CoordinatorChange:
             raise WaitTimeoutError(
                 f"the change is incomplete after timeout_s={self._timeout_s:g}. Repeat the command"
             )
+
+
+def revoke_removed_coordinators(directory: Path, fleet: FleetConfig) -> list[str]:
+    """Return what remains for the operator. A member needs its keys until etcd has removed it."""
+    names = [host.name for host in fleet.coordinators]
+    withdraw_moved_keys(directory, fleet.coordinators)
+    copy_obsolete_keys(directory, [directory / "nodes" / name for name in names])
+    record_etcd_keys(directory, list_credentials(directory, fleet))
+    removed_names = list_etcd_key_owners(directory).difference(names)
+    revoke_etcd_keys(directory, removed_names)
+    moved_names = revoke_moved_etcd_keys(directory, fleet.coordinators)
+    write_etcd_revocation_list(directory, names)
+    return describe_etcd_revocation(directory, removed_names | moved_names)
 
 
 def _request_step(client: Client, request: CoordinatorChangeRequest) -> CoordinatorChangeProgress:

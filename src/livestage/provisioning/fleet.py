@@ -68,6 +68,7 @@ __all__ = [
     "load_applied_fleet",
     "update_fleet",
     "write_coordinator_list",
+    "write_founding_coordinators",
     "write_worker_list",
 ]
 
@@ -139,12 +140,14 @@ def load_applied_fleet(directory: Path) -> FleetConfig:
     return load_config(path if path.exists() else directory / FLEET_NAME, FleetConfig)
 
 
-def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[str] = ()) -> list[str]:
+def update_fleet(
+    directory: Path, fleet: FleetConfig, reissued_names: Sequence[str] = (), is_for_restore: bool = False
+) -> list[str]:
     """Write the nodes and operators that `fleet` adds or changes, and return their names.
 
     The coordinators get the new lists of workers and of obsolete keys. Only `reissued_names`, and names
     with a new role, have their keys replaced.
-    A change of the coordinators reaches the job only through `CoordinatorChange`.
+    A change of the coordinators reaches the job only through `CoordinatorChange`, or through a restore.
     """
     directory = directory.absolute()
     validate_fleet(fleet)
@@ -155,13 +158,14 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
                 f"{field} differs from {previous_name}: an update changes only nodes and operators"
             )
     changed_names = sorted({item.name for item in set(fleet.coordinators) ^ set(previous.coordinators)})
-    if len(changed_names) > 1:
+    advice = "or pass --for-restore if all of their disks are lost"
+    if len(changed_names) > 1 and not is_for_restore:
         raise InvalidInputError(
-            f"coordinators differs from {previous_name} in {changed_names}: change one at a time"
+            f"coordinators differs from {previous_name} in {changed_names}: change one at a time, {advice}"
         )
-    if set(fleet.coordinators).isdisjoint(previous.coordinators):
+    if set(fleet.coordinators).isdisjoint(previous.coordinators) and not is_for_restore:
         raise InvalidInputError(
-            f"coordinators differs from {previous_name} in its only entry: add another one first"
+            f"coordinators differs from {previous_name} in its only entry: add another one first, {advice}"
         )
     credentials = list_credentials(directory, fleet)
     fleet_names = {credential.name for credential in credentials}
@@ -213,6 +217,7 @@ def update_fleet(directory: Path, fleet: FleetConfig, reissued_names: Sequence[s
             write_worker_list(_get_paths(directory, fleet), worker_names)
         for path in _get_paths(directory, fleet).coordinator_config_paths.values():
             _set_config_key(path, "clients", list(fleet.client_names))
+            _set_config_key(path, "fleet_coordinators", [item.name for item in fleet.coordinators])
             _set_config_key(path, "remote_workers", list(_list_remote_workers(fleet)))
         joinable_names = set(reissued_names).difference(item.name for item in previous.coordinators)
         record_added_keys(directory, [item for item in credentials if item.name in joinable_names])
@@ -308,6 +313,14 @@ def write_coordinator_list(directory: Path, fleet: FleetConfig) -> None:
     for etcd_directory in etcd_directories:
         write_etcd_member_list(etcd_directory, fleet.coordinators)
     sync_directories(etcd_directories)
+
+
+def write_founding_coordinators(directory: Path, fleet: FleetConfig) -> None:
+    """Make the coordinators of `fleet` start a job together on empty disks, and keep their other keys."""
+    for path in _get_paths(directory, fleet).coordinator_config_paths.values():
+        _set_config_key(path, "coordinators", [item.get_endpoint() for item in fleet.coordinators])
+        _set_config_key(path, "is_added", False)
+    write_coordinator_list(directory, fleet)
 
 
 def _set_config_key(path: Path, key: str, value: object) -> None:

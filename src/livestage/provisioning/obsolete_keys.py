@@ -26,7 +26,7 @@ from livestage.provisioning.probe import open_operator_client
 from livestage.storage.files import sync_paths
 from livestage.transport.certificates import MAX_CLOCK_SKEW, get_tls_paths, read_certificates
 
-_STATUS_TIMEOUT_S = 5.0
+STATUS_TIMEOUT_S = 5.0
 """It outlasts an election. A fleet that is not running delays the command by this much."""
 _REVOCATION_TIMEOUT_S = 60.0
 _KEY_IDS_PATH = f"{AUTHORITY_DIRECTORY}/key-ids.toml"
@@ -67,7 +67,7 @@ def send_obsolete_keys(directory: Path, fleet: FleetConfig) -> list[str]:
     if keys == ObsoleteKeys():
         return []
     try:
-        with open_operator_client(directory, fleet, _STATUS_TIMEOUT_S) as client:
+        with open_operator_client(directory, fleet, STATUS_TIMEOUT_S) as client:
             client.get_status()
             client.timeout_s = _REVOCATION_TIMEOUT_S
             response = client.store_obsolete_keys(
