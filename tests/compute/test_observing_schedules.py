@@ -4,6 +4,7 @@ import pytest
 from torch.optim.lr_scheduler import LambdaLR
 
 from livestage.compute.manifest import build_manifest, build_revised_manifest
+from livestage.protocol.revisions import describe_changes
 from tests.compute.composed import Composed, create_job, start_pipeline
 from tests.compute.revisions import update_pipeline
 from tests.support.pipeline_successors import BATCHES, export_successor
@@ -50,3 +51,8 @@ def test_schedule_that_reads_the_optimizer_state_continues(tmp_path, reader, cha
                 export_successor(changed, tmp_path / "full", 1 if change == "split" else 2)
             )
         assert changed.run_step(batch).loss == original.run_step(batch).loss
+
+
+def test_schedule_version_alone_is_no_change():
+    current = build_manifest(job := create_job(stage_count=1))
+    assert describe_changes(current, build_revised_manifest(current, job)) == []

@@ -155,10 +155,12 @@ def check_fixed_values(old: object, new: object, names: tuple[str, ...]) -> None
 
 def describe_changes(old: JobManifest, new: JobManifest) -> list[str]:
     """Return one line for each job key, fingerprint probe and batch tensor that differs."""
-    documents = (
+    documents: list[dict[str, Any]] = [
         _create_document(item) | dict.fromkeys((*_HISTORY_FIELDS, *_SPLIT_FIELDS, "grown_state_sizes"))
         for item in (old, new)
-    )
+    ]
+    for document in documents:  # It matters only to a revision that has other changes.
+        document["config"].pop("schedule_version", None)
     return list(_iterate_changes("", *documents))
 
 
