@@ -10,6 +10,7 @@ An independent test found ten ways in which the sources of 0.5.0 lost, repeated 
 | Rows before a missing checksum | Feeding them, as proposed. A corrupt file that arrives slowly then still trains wrong values | Only members whose checksums match |
 | Kafka's offsets without a row | Advancing the position to the partition's end. After a restore of the job, that stored step would skip the rows before it | The position keeps its offset, and its summary has the empty range. That is a fact about the topic, so no restore makes it false |
 | A cut last line | Withholding a last cell that is shorter than all others. It would refuse about one complete file in as many as it has rows, and miss most cuts of decimals | `--follow` waits, and a key decides otherwise |
+| The same in S3, without a key | Reading the line once the object is old, or once a newer one exists. By calculation, a buffer of 4 KiB with a row of 30 bytes every 5 minutes stays cut for 11 hours, while other writers' objects are uploaded | As for files |
 | An overlap with a fed file | Sampled digests of a few consecutive rows. Two idle ports have such rows | The digests of the latest million rows, and equality up to the end of either file |
 
 A run without a state file knows Kafka's empty range only if a batch followed its discovery. Otherwise its expiry stops the feed, which loses nothing.

@@ -133,6 +133,27 @@ def test_open_quote_before_valid_rows_stops_the_feed(driver):
     assert driver.list_indices() == list(range(20))
 
 
+@for_sources([".csv", ".csv.gz", "pipe.csv"])
+@pytest.mark.parametrize(
+    "lines",
+    [[*create_records(6, 20), b'20,"1020"'], [*create_records(6, 8), b"", b"x", *create_records(8, 20)]],
+    ids=["closed by a later row", "other lines among the rows"],
+)
+def test_stray_quote_never_skips_the_rows_that_it_encloses(driver, lines):
+    driver.append_records(create_records(0, 5))
+    driver.run_feed(on_invalid="skip")
+    driver.append_records([b'5,"10', *lines])
+    with pytest.raises(InvalidInputError, match="line 7: a quoted cell has no closing quote"):
+        driver.run_feed(on_invalid="skip")
+
+
+@for_sources([".csv", "s3.csv"])
+def test_only_row_of_a_file_needs_no_terminator_with_the_key(driver):
+    driver.store_bytes(encode_file(create_records(0, 1), ".csv")[:-1])
+    driver.follow_source(skip_pause, has_final_terminator=False)
+    assert driver.list_indices() == [0]
+
+
 @for_sources(ALL)
 def test_nan_is_a_gap(driver):
     records = [record | {"value": record["value"] % 7} for record in create_records(0, 60)]
@@ -143,6 +164,17 @@ def test_nan_is_a_gap(driver):
     driver.run_feed(job=JOB, on_invalid="skip")
     assert batch_count == len(driver.cluster.batches) > 30
     assert not (driver.directory / "state" / "test.rejected.csv").exists()
+
+
+@for_sources(ALL)
+def test_value_above_the_limit_of_a_series_is_one_invalid_row(driver):
+    records = [record | {"value": record["value"] % 7 + 0.5} for record in create_records(0, 60)]
+    records[40]["value"] = 1e200
+    driver.append_records(records)
+    driver.run_feed(job=JOB, on_invalid="skip")
+    assert len(driver.cluster.batches) > 30
+    _, line = (driver.directory / "state" / "test.rejected.csv").read_text().splitlines()
+    assert "exceeds the limit of 1e+100" in line
 
 
 @for_sources(ALL, "pipe")

@@ -11,7 +11,7 @@ from livestage.protocol.errors import InvalidInputError
 from tests.feed.receivers import HEADER, JOB, FakeCluster, append_text, feed_source
 from tests.feed.servers import feed_through_crashes
 from tests.feed.source_drivers import create_records, encode_file
-from tests.feed.trials import compress_file
+from tests.feed.trials import compress_file, wait_for_stable_signatures
 
 
 @pytest.mark.parametrize("evidence", ["state", "cursor", "changed_key"])
@@ -158,3 +158,13 @@ def test_model_that_refuses_every_row_skips_none(trial):
     (trial.spool / "a.csv").write_text("time,load,note\n1,2,\n2,,\n")
     with pytest.raises(InvalidInputError, match="build_batch raised"):
         trial.run_feed(on_invalid="skip")
+
+
+@pytest.mark.parametrize("has_earlier_file", [False, True])
+def test_notice_names_the_key_for_a_file_whose_only_row_is_unterminated(trial, has_earlier_file):
+    if has_earlier_file:
+        trial.write_rows("a.csv", 0, 4)
+    (trial.spool / "b.csv").write_text("time,value\n4,1004")
+    wait_for_stable_signatures()
+    notices = "\n".join(trial.follow_spool())
+    assert "has_final_terminator = false" in notices and "waiting for the rest of: b.csv" in notices

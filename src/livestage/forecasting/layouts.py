@@ -4,12 +4,13 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 from msgspec import structs
 
 from livestage.feed.column_names import is_influx_header
 from livestage.feed.csv_reader import numbers
-from livestage.feed.csv_reader.conversion import TableConverter
+from livestage.feed.csv_reader.conversion import MAX_MAGNITUDE, TableConverter
 from livestage.feed.proposer.names import TIME_NAME
 from livestage.feed.proposer.notations import check_notation, propose_decimal
 from livestage.feed.proposer.proposal import store_layout
@@ -108,7 +109,8 @@ def _convert_sample(sample: LayoutSample, schema: Schema) -> Iterator[SampleRows
         columns = dict(zip(cells.column_names, cells.columns, strict=True))
         for name in value_names if not rows.is_time_table else ():
             texts = columns[name].combine_chunks()
-            columns[name] = numbers.parse_numbers(texts, decimal, layout.delimiter, schema.missing).values
+            values = numbers.parse_numbers(texts, decimal, layout.delimiter, schema.missing).values
+            columns[name] = np.where(np.abs(values) > MAX_MAGNITUDE, np.nan, values)
         table = pa.table(columns)
         if len(rows):
             yield SampleRows(replace(rows, table=table, stem=item.file.stem), cells, item.table.titles)

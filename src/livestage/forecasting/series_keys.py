@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from livestage.feed.column_names import normalize_name
+from livestage.feed.csv_reader.conversion import MAX_MAGNITUDE
 from livestage.feed.csv_reader.units import are_units_compatible
 from livestage.feed.files.names import get_stem
 from livestage.feed.rows import Rows
@@ -20,7 +21,6 @@ from livestage.forecasting.series_store import Observations, create_label, creat
 from livestage.protocol.errors import InvalidInputError
 
 MAX_SERIES_COUNT = 2_000_000
-MAX_MAGNITUDE = 1e100
 SEPARATOR = "\x1f"
 FILE_KIND = "file"
 METRIC_KIND = re.compile(r"name|metric|field|series|variable|kpi|oid|item|key|counter|sensor")
@@ -88,6 +88,7 @@ class SeriesIndex:
         assert rows.times is not None
         parts = [(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0))]
         for name, values, row_indices, keys, key_indices in _select_cells(rows, schema, has_value=True):
+            # The reader rejects such a row, but an earlier release may have stored it.
             if (is_too_large := np.abs(values) > MAX_MAGNITUDE).any():
                 line_number = rows.line_numbers[row_indices[is_too_large.argmax()]]
                 raise InvalidInputError(

@@ -18,6 +18,8 @@ from livestage.feed.schema import INDEX_FORMAT, Layout, Role, Schema, SchemaErro
 
 TEXT_ROLES = (Role.TEXT, Role.ID, Role.ATTRIBUTE)
 SKIP_INVALID = format_setting("on_invalid", "skip")
+MAX_MAGNITUDE = 1e100
+"""Of a series' value."""
 _WORDS = r"^\P{Nd}*$"
 _CODE = r"^\p{L}"
 """No notation of a number starts with a letter."""
@@ -209,6 +211,9 @@ class TableConverter:
         self._has_data |= np.isfinite(values) & (self._times is None)
         self._columns[name] = pa.array(values)
         self._add_cell_problem(is_invalid, name, cells, partial(self._explain_number, name, is_series))
+        if is_series:
+            limit_error = SchemaError(f"exceeds the limit of {MAX_MAGNITUDE}")
+            self._add_cell_problem(np.abs(values) > MAX_MAGNITUDE, name, cells, lambda _: limit_error)
         if not is_series and self._schema.large_integers == "refuse":
             settings = format_setting(f"columns.{name}", Role.TEXT), format_setting("large_integers", "round")
             error = SchemaError("is an integer above 2^53, which float64 would round", *settings)

@@ -30,7 +30,7 @@ from livestage.feed.schema import Layout, Schema, SchemaError, UnknownHeaderErro
 from livestage.protocol.errors import InvalidInputError
 
 MAX_QUOTED_ROW_COUNT = 8
-"""An open quote waits for its end, unless this many valid rows follow its line."""
+"""An open quote waits, and a stray one is an invalid row, unless it encloses this many valid rows."""
 
 
 class Table(NamedTuple):
@@ -97,7 +97,8 @@ class CsvReader:
             name, line_number, cause, _ = self._malformed_rows[0]
             raise SchemaError(f"{name}, line {line_number}: {cause}", SKIP_INVALID)
         self._report_rejected(self._malformed_rows)
-        self._check_open_quote()
+        if self.header is not None and (layout := self._find_layout(self.header)):
+            self._check_quoted_rows(self._text.rpartition("\n")[0], self.line_count + 1, layout, self.header)
         return parts
 
     def split_tables(self, data: bytes, is_end: bool) -> Iterator[Table]:
@@ -134,18 +135,19 @@ class CsvReader:
         """Whether an unterminated line or an open quote waits for more bytes."""
         return bool(self._text if self.header else self._text.rpartition("\n")[2])
 
-    def _check_open_quote(self) -> None:
-        """A writer that is killed within a quoted cell would otherwise withhold all its later rows."""
-        lines = self._text.split("\n", MAX_QUOTED_ROW_COUNT + 1)[1:-1]
-        if len(lines) < MAX_QUOTED_ROW_COUNT or self._has_records or self._schema.has_multiline_cells:
+    def _check_quoted_rows(self, text: str, line_number: int, layout: Layout, titles: Sequence[str]) -> None:
+        """A writer that is killed within a quoted cell would otherwise lose its later rows.
+
+        `text` is a record with an open quote, or an invalid one, whose quote a later row's may have closed.
+        """
+        if text.count("\n") < MAX_QUOTED_ROW_COUNT or self._has_records or self._schema.has_multiline_cells:
             return
-        if (layout := self._find_layout(self.header or ())) is None:
-            return
-        records, _ = split_records(self._source_name, "\n".join([*lines, ""]), self._delimiter)
-        converter = TableConverter(self._source_name, self._schema, layout, self.header or (), records)
-        if converter.mark_data_rows().sum() == MAX_QUOTED_ROW_COUNT:
+        records, _ = split_records(self._source_name, text.partition("\n")[2] + "\n", self._delimiter)
+        records = records[~headers.mark_fillers(records, self._delimiter, self._schema.skip_lines)]
+        converter = TableConverter(self._source_name, self._schema, layout, titles, records)
+        if converter.mark_data_rows().sum() >= max(MAX_QUOTED_ROW_COUNT, len(records) / 2):
             raise SchemaError(
-                f"{self._source_name}, line {self.line_count + 1}: a quoted cell has no closing quote, and "
+                f"{self._source_name}, line {line_number}: a quoted cell has no closing quote, and "
                 "valid rows follow. Correct the line, unless they are the cell's text",
                 format_setting("has_multiline_cells", True),
             )
@@ -250,7 +252,9 @@ class CsvReader:
         if self._schema.on_invalid == "stop":
             converter.check_rows()
         else:
-            self._report_rejected(converter.list_rejected_rows())
+            for row in (rejected := converter.list_rejected_rows()):
+                self._check_quoted_rows(row.text, row.line_number, table.layout, table.titles)
+            self._report_rejected(rejected)
         for message, subject in converter.notices:
             self._notices.report_once(f"{self._source_name}: {message}", subject)
         rows = converter.create_rows()

@@ -76,6 +76,10 @@ class CsvInput:
         samples = (LayoutSample(t.layout, self.schema.missing, [SampleTable(file, t, "")]) for t in tables)
         return {check_notation(s, self.schema) for s in samples} == {True} or len(data) >= MAX_SAMPLE_BYTES
 
+    def is_last_line_sampled(self) -> bool:
+        """Whether a file's last line is in the schema's sample even without a terminator."""
+        return not self.options.should_follow or self.schema.has_final_terminator is False
+
     def report_partial_line(self, description: str, name: str) -> None:
         """No reader can tell a complete line without a terminator from a cut one, so a key decides."""
         if self.schema.has_final_terminator is None and not get_record_format(name):

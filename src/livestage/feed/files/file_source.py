@@ -151,12 +151,18 @@ class FileSource(CsvInput):
 
         def read_sample(sample: SampleFile, size: int) -> bytes:
             try:
-                return sample.read_start(size)
+                data = sample.read_start(size)
             except ReadError as error:
                 errors[sample.name] = error
                 return b""
+            if not sample.is_complete and len(data) < size and data.rstrip(b"\0")[-1:] not in b"\r\n":
+                unterminated_names.append(sample.name)
+            return data
 
-        samples = list_samples(self.list_files(), should_follow)
+        samples, unterminated_names = (
+            list_samples(self.list_files(), self.is_last_line_sampled()),
+            list[str](),
+        )
         try:
             samples = [item._replace(read_start=partial(read_sample, item)) for item in samples]
             is_proposed = self.extend_schema(samples, should_follow)
@@ -166,6 +172,8 @@ class FileSource(CsvInput):
             raise
         if should_follow:
             self._wait_for_errors(errors)
+            for name in () if is_proposed else unterminated_names:
+                self.report_partial_line("waiting for the rest of", name)
         else:
             self.notices.report_names("unreadable, and so not in the schema's sample", list(errors))
         return is_proposed

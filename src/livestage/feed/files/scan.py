@@ -67,8 +67,9 @@ class ScanHistory:
         return RecentRows(self.index.row_digests)
 
 
-def list_samples(files: Mapping[str, ListedFile], should_follow: bool) -> list[SampleFile]:
-    rotations, is_complete = Rotations(files), not should_follow
+def list_samples(files: Mapping[str, ListedFile], is_complete: bool) -> list[SampleFile]:
+    """With `is_complete`, a last line without a terminator is a row."""
+    rotations = Rotations(files)
     names = (name for group in rotations.sort_names(files).values() for name in group)
     samples = (
         SampleFile(n, partial(read_start, files[n]), is_complete, rotations.get_series_stem(n)) for n in names
@@ -244,6 +245,8 @@ class Scan:
                     raise
         if scanner.first_digest is None:
             self._empty_names.add(name)
+            if scanner.has_partial_line() and file.is_stable:
+                self._source.report_partial_line("waiting for the rest of", name)
             self._source.notices.report_names("found no data rows in", [name] * bool(file.signature.size))
             return None
         key, line_count = get_key(scanner.first_digest), max(line_count, line_numbers[0])
@@ -263,7 +266,8 @@ class Scan:
 
     def _add_header(self, name: str, error: UnknownHeaderError) -> None:
         source, schema, should_follow = self._source, self._source.schema, self._source.options.should_follow
-        if not source.extend_schema(list_samples({name: self.files[name]}, should_follow), should_follow):
+        samples = list_samples({name: self.files[name]}, source.is_last_line_sampled())
+        if not source.extend_schema(samples, should_follow):
             raise FileChangedError(f"{name} has too few rows for its new header")
         if source.schema == schema:
             raise error
@@ -388,7 +392,7 @@ class Scan:
             if scanner.first_digest is not None or is_extended:
                 break
             with contextlib.suppress(SchemaError):
-                samples = list_samples({name: file}, should_follow=False)
+                samples = list_samples({name: file}, is_complete=True)
                 schemas[schema_index] = propose_schema(
                     samples, schema, Notices(lambda _: None), None, schema.columns
                 )
