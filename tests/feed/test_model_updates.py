@@ -65,6 +65,9 @@ class FakeClient(FakeCluster):
     def get_status(self, timeout_s=None):
         return None
 
+    def get_log_info(self):
+        return SimpleNamespace(first_step=1, head=0)
+
     def get_predecessor_job_ids(self):
         return ("predecessor",) * len(self.predecessor_sequences)
 

@@ -27,6 +27,10 @@ class ScaledRegressor(NormalizedRegressor):
         return super().build_batch(rows * self.scale)
 
 
+def get_empty_log_info():
+    return SimpleNamespace(first_step=1, head=0)
+
+
 def test_periodic_validation_follows_the_options_and_stops_at_other_code(tmp_path, monkeypatch):
     (path := tmp_path / "rows.csv").write_text("a,b,c,d,e,f,g,h\n" + "1,1,1,1,1,1,1,1\n" * 16)
     job = replace(create_job(), model=f"{__name__}:ScaledRegressor", stage_count=2, options={"scale": 1})
@@ -41,6 +45,7 @@ def test_periodic_validation_follows_the_options_and_stops_at_other_code(tmp_pat
     client = SimpleNamespace(
         get_current_manifest=lambda: next(manifests),
         get_predecessor_job_ids=tuple,
+        get_log_info=get_empty_log_info,
         validate_model=validate_model,
     )
     monkeypatch.setattr(validate, "create_client", lambda _: contextlib.nullcontext(client))
@@ -65,6 +70,7 @@ def test_each_attempt_has_the_batches_of_its_revision(tmp_path, monkeypatch):
     client = SimpleNamespace(
         get_current_manifest=lambda: manifests[-1],
         get_predecessor_job_ids=tuple,
+        get_log_info=get_empty_log_info,
         validate_model=lambda *arguments, **options: validation.validate_model(client, *arguments, **options),
         store_validation=lambda result: result,
     )
@@ -83,7 +89,9 @@ def test_validation_after_an_update_accepts_files_with_other_columns(tmp_path, m
     def validate_model(batches, name, **options):
         row_counts.extend(len(decode_batch(batch)["inputs"]) for batch in batches(manifest))
 
-    client = SimpleNamespace(get_current_manifest=lambda: manifest, validate_model=validate_model)
+    client = SimpleNamespace(
+        get_current_manifest=lambda: manifest, get_log_info=get_empty_log_info, validate_model=validate_model
+    )
     monkeypatch.setattr(validate, "create_client", lambda _: contextlib.nullcontext(client))
     validate.app([str(tmp_path), "--json", "--rows-per-batch", "16"], standalone_mode=False)
     assert row_counts == [16]

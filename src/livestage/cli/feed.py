@@ -230,6 +230,19 @@ def create_job_batcher(
     return batcher
 
 
+def adopt_trained_order(batcher: "Batcher", client: "Client", producer: str | None = None) -> None:
+    """A producer that has batches keeps its own order, so that it builds the same ones again."""
+    from livestage.feed.row_batcher import RowBatcher
+    from livestage.feed.trained_order import decode_trained_order, fetch_trained_order
+
+    if not isinstance(batcher, RowBatcher):
+        return
+    if producer is not None and (last := client.get_producer(producer)).last_sequence:
+        batcher.trained_order = decode_trained_order(last.cursor)
+    else:
+        batcher.trained_order = fetch_trained_order(client)
+
+
 @app.command()
 @add_csv_options
 @restart_after_restore
@@ -377,6 +390,8 @@ def feed_batches(
 
             resources.enter_context(serve_metrics(submitter, metrics_port))
         if client is not None:
+            if steps or submitter.resumed_cursor is None:  # A stream restores its own order.
+                adopt_trained_order(batcher, client, producer)
             tracker = ModelTracker(manifest, client.get_current_manifest, batcher, create_batcher)
             submitter.refresh_model = tracker.refresh_model
         if (progress := submitter.progress).resumed_sequence:

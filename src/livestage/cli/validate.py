@@ -6,7 +6,7 @@ from typing import Annotated, Any
 import typer
 
 from livestage.cli.csv_options import DEFAULT_SCHEMA, add_csv_options
-from livestage.cli.feed import create_job_batcher, select_proposer
+from livestage.cli.feed import adopt_trained_order, create_job_batcher, select_proposer
 from livestage.cli.options import ConfigOption, JsonOption, create_client, require_option
 from livestage.cli.output import escape_text, print_json
 from livestage.cli.repetition import run_periodically
@@ -81,6 +81,7 @@ def validate_model(
     def build_batches(manifest: JobManifest) -> list[bytes]:
         has_earlier_model = bool(manifest.revision or client.get_predecessor_job_ids())
         batcher = create_job_batcher(manifest.config, rows_per_batch, seed, Notices(), has_earlier_model)
+        adopt_trained_order(batcher, client)
         proposer = select_proposer(batcher, stated_schema, manifest.config)
         rows = open_source(location, batcher.extend_schema(stated_schema), batcher.notices, proposer)
         return batcher.build_validation_batches(rows, train_fraction, batch_count)

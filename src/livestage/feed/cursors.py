@@ -57,6 +57,10 @@ class StepsCursor(Struct, frozen=True, array_like=True, tag=f"steps/{CURSOR_FORM
     """The job and the revision whose model built the batch."""
     digest: int
     """Of the batch without the cursor."""
+    order_digests: tuple[int, int] = (0, 0)
+    """From `compute_order_digests`. Releases up to 0.5.0 wrote neither it nor `packed_order`."""
+    packed_order: str = ""
+    """The names of the columns, if they fit."""
 
 
 Cursor = RowsCursor | WindowsCursor | StepsCursor

@@ -12,9 +12,11 @@ import pyarrow as pa
 
 from livestage.feed.batcher import Batcher
 from livestage.feed.column_names import normalize_name
+from livestage.feed.cursors import compute_order_digests
 from livestage.feed.notices import Notices
 from livestage.feed.rows import Rows
 from livestage.feed.source import Source, iterate_all_rows
+from livestage.feed.trained_order import TrainedOrder
 from livestage.protocol.batches import encode_batch
 from livestage.protocol.errors import InvalidInputError
 
@@ -43,6 +45,8 @@ class RowBatcher(Batcher):
         """The job had another model earlier, whose files may have other columns."""
         self.column_orders: list[tuple[str, ...]] = []
         """Files with the same columns get the order of the first, since `build_batch` may index them."""
+        self.trained_order: TrainedOrder | None = None
+        """It replaces the order of the first file that has the same columns."""
         self._model = model
         self._tensor_names = {normalize_name(name): name for name in example}
 
@@ -63,14 +67,41 @@ class RowBatcher(Batcher):
                 f"{rows.source_name}: the columns are {sorted(names)}, but the first file's are "
                 f'{sorted(orders[0])}. Set `columns.NAME = "ignore"` in the --schema file for the others'
             )
-        orders.append(names)
+        orders.append(self._apply_trained_order(names, rows))
+        return orders[-1]
+
+    def _apply_trained_order(self, names: tuple[str, ...], rows: Rows) -> tuple[str, ...]:
+        trained, digests = self.trained_order, compute_order_digests(names)
+        if trained is None or digests == trained.digests or digests[0] != trained.digests[0]:
+            return names
+        for order in trained.candidates:
+            if compute_order_digests(order) == trained.digests:
+                self.notices.report_once(f"the columns get the order of the job's training: {list(order)}")
+                return order
+        if self._is_order_significant(names, rows):
+            raise InvalidInputError(
+                f"{rows.source_name} has another order of its {len(names)} columns than the files that the "
+                "job is trained on, and build_batch depends on the order. Give it the order of those files"
+            )
         return names
 
+    def _is_order_significant(self, names: tuple[str, ...], rows: Rows) -> bool:
+        """A reversal swaps each pair of columns, and a rotation changes each index."""
+        parts, results = self._repeat_rows([rows]), set[bytes | None]()
+        for order in (names, names[::-1], (*names[1:], names[0])):
+            try:
+                results.add(self._build_ordered_batch(parts, [order]))
+            except InvalidInputError:
+                results.add(None)
+        return len(results) > 1
+
     def build_batch(self, parts: Sequence[Rows]) -> bytes:
+        return self._build_ordered_batch(parts, [self.check_columns(rows) for rows in parts])
+
+    def _build_ordered_batch(self, parts: Sequence[Rows], orders: Sequence[tuple[str, ...]]) -> bytes:
         import pandas as pd  # It takes 0.3 s, and the forecaster's feed does not need it.
 
         columns: dict[str, Any] = {}
-        orders = [self.check_columns(rows) for rows in parts]
         for name in dict.fromkeys(itertools.chain.from_iterable(orders)):
             if any(name not in order for order in orders):
                 description = "columns that a batch omits, as one of its files lacks them"
@@ -91,11 +122,14 @@ class RowBatcher(Batcher):
                 f"build_batch raised {error!r}. It received the columns {dict(frame.dtypes.astype(str))}"
             ) from error
 
-    def are_rows_valid(self, parts: Sequence[Rows]) -> bool:
-        """The rows are repeated up to a full batch, since `build_batch` may depend on their number."""
+    def _repeat_rows(self, parts: Sequence[Rows]) -> list[Rows]:
+        """Return a full batch, since `build_batch` may depend on the number of rows."""
         repeated = RowList([*parts] * -(-self.rows_per_batch // sum(map(len, parts))))
+        return repeated.select_rows(0, self.rows_per_batch)
+
+    def are_rows_valid(self, parts: Sequence[Rows]) -> bool:
         try:
-            self.build_batch(repeated.select_rows(0, self.rows_per_batch))
+            self.build_batch(self._repeat_rows(parts))
         except InvalidInputError:
             return False
         return True

@@ -6,10 +6,12 @@ from functools import partial
 from xxhash import xxh3_64_intdigest
 
 from livestage.feed.batcher import Batcher, SeriesBatcher
-from livestage.feed.cursors import StepsCursor, decode_cursor
+from livestage.feed.cursors import StepsCursor, compute_order_digests, decode_cursor
+from livestage.feed.packing import pack_value
 from livestage.feed.row_batcher import RowBatcher
 from livestage.feed.source import Source, SourceChangedError
 from livestage.feed.submission import Submitter
+from livestage.feed.used_schemas import MAX_PACKED_BYTES
 from livestage.protocol.errors import InvalidInputError
 
 
@@ -21,6 +23,8 @@ class FixedBatches:
         """Takes the sequence number, and the range of rows, which can continue in the next cycle."""
         self.row_count, self._batcher = 0, batcher
         """It is 0 for windows."""
+        self.order_digests, self.packed_order = (0, 0), ""
+        """See `StepsCursor`."""
         if isinstance(batcher, SeriesBatcher):
             draw_batch = batcher.load_fixed_batches(source, train_fraction)
             self.build_batch = lambda sequence, start, stop: draw_batch(sequence)
@@ -34,6 +38,8 @@ class FixedBatches:
                 f"--train-fraction {train_fraction} of {total_count} rows is less than one batch of "
                 f"{batcher.rows_per_batch}"
             )
+        self.order_digests = compute_order_digests(order := batcher.column_orders[-1])
+        self.packed_order = text if len(text := pack_value(order)) <= MAX_PACKED_BYTES else ""
 
         def build_batch(_: int, start: int, stop: int) -> bytes:
             cycles = (rows.select_rows(max(0, start - i), stop - i) for i in range(0, stop, count))
@@ -66,7 +72,8 @@ def feed_steps(
             raise create_mismatch_error(submitter, sequence)
 
     def create_cursor(batch: bytes) -> StepsCursor:
-        return StepsCursor(start, stop, get_model(), xxh3_64_intdigest(batch))
+        digest = xxh3_64_intdigest(batch)
+        return StepsCursor(start, stop, get_model(), digest, batches.order_digests, batches.packed_order)
 
     while progress.last_sequence < step_count:
         start = stop % max(1, batches.row_count)

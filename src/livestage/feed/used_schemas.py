@@ -32,6 +32,10 @@ def restore_last_schema(packed: PackedSchemas, properties: Properties) -> None:
         properties.schema = schemas[-1] if schemas else None
 
 
+def unpack_column_orders(packed: PackedSchemas) -> list[tuple[str, ...]]:
+    return unpack_value(packed[1], _Content).column_orders if packed[1] else []
+
+
 class UsedSchemas:
     def __init__(self, state: FeedState) -> None:
         self._state = state
