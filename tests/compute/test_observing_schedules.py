@@ -4,7 +4,7 @@ import pytest
 from torch.optim.lr_scheduler import LambdaLR
 
 from livestage.compute.manifest import build_manifest, build_revised_manifest
-from livestage.protocol.revisions import describe_changes
+from livestage.protocol.revisions import create_upgraded_manifest, describe_changes
 from tests.compute.composed import Composed, create_job, start_pipeline
 from tests.compute.revisions import update_pipeline
 from tests.support.pipeline_successors import BATCHES, export_successor
@@ -56,3 +56,8 @@ def test_schedule_that_reads_the_optimizer_state_continues(tmp_path, reader, cha
 def test_schedule_version_alone_is_no_change():
     current = build_manifest(job := create_job(stage_count=1))
     assert describe_changes(current, build_revised_manifest(current, job)) == []
+
+
+def test_upgrade_has_the_schedule_fixes():
+    manifest = build_manifest(create_job(stage_count=1))
+    assert create_upgraded_manifest(manifest, manifest, 0).config.has_schedule_fixes

@@ -12,7 +12,7 @@ from msgspec import UNSET, Struct, UnsetType
 
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.hash_seed import HASH_SEED_VARIABLE
-from livestage.protocol.job import COMPUTE_VERSION, JobManifest, LegacyRevision
+from livestage.protocol.job import COMPUTE_VERSION, SCHEDULE_VERSION, JobManifest, LegacyRevision
 from livestage.protocol.records import Revision
 from livestage.protocol.releases import resolve_import_seeds
 
@@ -119,7 +119,10 @@ def create_upgraded_manifest(initial: JobManifest, current: JobManifest, hash_se
     return replace(
         current,
         config=replace(
-            config, compute_version=COMPUTE_VERSION, uses_import_seeds=resolve_import_seeds(current)
+            config,
+            compute_version=COMPUTE_VERSION,
+            schedule_version=SCHEDULE_VERSION,
+            uses_import_seeds=resolve_import_seeds(current),
         ),
         fingerprint=current.fingerprint
         | {HASH_SEED_VARIABLE: current.fingerprint.get(HASH_SEED_VARIABLE, str(hash_seed))},
