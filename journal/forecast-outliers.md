@@ -28,7 +28,31 @@ More values than that raise the deviation enough to be within the clipping limit
 A trial of 21 faults on synthetic traffic, with weights from Milan, showed three gaps in the first version. With `log_scale`, a last value of 30 times the traffic was within the range, and gave
 forecasts of 12 to 19 times: recent values are now also judged in the data's unit. An outage of 24 slots gave a median of up to 275 times, and five scattered outliers counted as a pattern.
 
-What remains: with `log_scale`, two long outages in one history look like nightly zeros, and the median was 1 to 54% of the traffic. A spike within twice the range is left to the model. A plain `validate` and `Client.predict` run the model on the batch as it is.
+What remains: a spike within twice the range is left to the model. A plain `validate` and `Client.predict` run the model on the batch as it is.
+
+## Seasons and surges
+
+An independent test showed that one history is too little evidence. With 5-minute slots it has one night, so a cell's nightly idle period was removed as an outage. In the other direction, nine outliers became the usual range, and two outages counted as a pattern.
+
+The mask is therefore computed where the series is known. A deviation stays if it also occurs on most other days or weeks of the last two contexts, which a server retains. Other runs are gaps: up to four outages, and surges in up to a tenth of the slots.
+Each cell has the mean relative error of 10 forecasts of a Milan square, with weights from 700 steps.
+
+| Fault in the history | Before | After |
+|---|---|---|
+| None | 0.13 | 0.13 |
+| 10 scattered values, 10^6 times | 120,000 | 0.13 |
+| 12 consecutive values, 10^6 times | 640 | 0.13 |
+| Two pairs, 10^6 times | 2,000 | 0.13 |
+| 24 values, 100 times | 1.0 | 0.21 |
+| 12 values and the last one, 100 times | 75 | 4.9 |
+| With `log_scale` (CESNET's weights): none | 0.26 | 0.26 |
+| Two outages | 0.68 | 0.28 |
+| An outage, and a last value of 0 | 0.78 | 0.27 |
+
+The MAE on real data went from 0.2382 to 0.2345 (CESNET), 0.5814 to 0.5806 (with `log_scale`) and 0.2516 to 0.2512 (NAB). Milan is unchanged.
+
+My first rule accepted one similar value within two slots on any other day. With 3% random outliers, it left one in up to 56% of the histories by chance, even after requiring most days. One slot, and half of the runs, leave one in under 1% (70% before any of this).
+With 1% of outliers and 5-minute slots, 3.7% of the histories keep one (2.7% before), since there are only one or two days to compare with. A surge that is within 20 times the range of the other values stays, and hides a last outlier of its size.
 
 ## Quantiles
 

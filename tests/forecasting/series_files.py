@@ -14,7 +14,7 @@ from tests.feed.csv_files import compute_traffic, format_time, write_table
 
 LAST_VALUE_FORECASTER = SimpleNamespace(
     options=SimpleNamespace(context_length=1, horizon=1, log_scale=False),
-    predict_values=lambda history, _: history,
+    predict_values=lambda history, *_: history,
 )
 TIMES = [datetime(2024, 1, 11) + timedelta(hours=hour) for hour in range(72)]
 VALUES = [round(900 + 17.25 * index, 2) for index in range(72)]

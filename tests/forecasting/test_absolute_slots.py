@@ -18,7 +18,7 @@ from livestage.forecasting.time_scales import SECONDS
 START_TIME = 20_000 * 86_400
 FORECASTER = SimpleNamespace(
     options=SimpleNamespace(context_length=1, horizon=12, log_scale=False),
-    predict_values=lambda history, _: history.repeat(12, axis=1),
+    predict_values=lambda history, *_: history.repeat(12, axis=1),
 )
 
 

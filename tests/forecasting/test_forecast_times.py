@@ -13,7 +13,7 @@ from tests.feed.csv_files import compute_traffic, format_time, write_table
 
 ECHO_FORECASTER = SimpleNamespace(
     options=SimpleNamespace(context_length=12, horizon=12, log_scale=False),
-    predict_values=lambda history, _: history,
+    predict_values=lambda history, *_: history,
 )
 ISO_PATTERN = "%Y-%m-%dT%H:%M:%SZ"
 

@@ -69,7 +69,7 @@ def test_scores_equal_a_direct_computation():
     class MeanForecaster:
         options = ForecasterOptions(patch_count=1, patch_length=5, horizon=3)
 
-        def predict_values(self, history, covariates):
+        def predict_values(self, history, *_):
             return history.mean(axis=1, keepdims=True)
 
     generator = np.random.default_rng(0)

@@ -26,7 +26,7 @@ from tests.forecasting.serving import append_rows, follow_source, send_request, 
 
 END_TIME = 1_700_000_000
 OPTIONS = SimpleNamespace(context_length=200, horizon=200, log_scale=False)
-ECHO_FORECASTER = SimpleNamespace(options=OPTIONS, predict_values=lambda history, _: history)
+ECHO_FORECASTER = SimpleNamespace(options=OPTIONS, predict_values=lambda history, *_: history)
 
 
 @pytest.fixture

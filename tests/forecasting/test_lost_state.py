@@ -29,11 +29,13 @@ def feed_rows(source, cluster, state_directory):
         (range(5000, 5100), "ab", "event"),
         ([100_000], "a", "load"),
         (range(100_000, 100_050), "a", "load"),
+        (range(100_000, 100_100), "a", "load"),
+        (range(100_000, 128_800, 288), "a", "load"),
         pytest.param(
-            range(100_000, 100_100),
-            "a",
+            range(190, 400),
+            "c",
             "load",
-            marks=pytest.mark.xfail(strict=True, reason="The cursor's time follows over 64 future rows"),
+            marks=pytest.mark.xfail(strict=True, reason="Another series has already had rows of these times"),
         ),
     ],
 )

@@ -13,9 +13,9 @@ from livestage.forecasting.batcher import WindowBatcher
 from livestage.forecasting.dataset import load_series
 from livestage.forecasting.evaluation import Forecaster
 from livestage.forecasting.fleet_forecast import FleetForecaster
-from livestage.forecasting.forecast import iterate_forecasts
+from livestage.forecasting.forecast import iterate_forecasts, iterate_groups
 from livestage.forecasting.model import TrafficForecaster
-from livestage.forecasting.outliers import replace_outliers
+from livestage.forecasting.outliers import mark_outliers
 from livestage.forecasting.planning_options import Planning
 from livestage.forecasting.proposal import propose_series
 from livestage.forecasting.scoring import evaluate_forecaster
@@ -58,11 +58,17 @@ def forecast_from_fleet(model, module, series):
         ([-2], 100, False),
         ([-300, -96, -40], 1e6, False),
         (range(-60, -54), 1e6, False),
+        ([*range(-60, -36), -1], 100, False),
+        ([-3, -30, -41, -77, -90, -126, -180, -201, -260, -311], 1e6, False),
+        (range(-40, -16), 100, True),
+        ([-200, -199, -60, -59], 1e6, False),
         ([-1], 0, True),
         ([-1], 1e6, True),
         ([-1], 30, True),
         (range(-110, -10), 0, True),
         (range(-36, -12), 1e-6, True),
+        ([*range(-136, -106), *range(-80, -56)], 0, True),
+        ([*range(-300, -280), *range(-136, -106), -1], 0, True),
         ([-300, -200, -150, -70, -30], 1e4, False),
     ],
 )
@@ -83,6 +89,8 @@ def test_outlier_is_forecast_as_a_gap_is(forecast, slots, factor, log_scale):
         (range(-4, 0), 100),
         (range(-50, 0), 100),
         (range(-50, 0), 0),
+        ([*range(-30, -2), -1], 1000),
+        ([*range(-30, -2), -1], 0),
         (range(20, 336, 96), 100),
     ],
 )
@@ -91,12 +99,13 @@ def test_new_level_or_daily_peak_is_no_outlier(slots, factor, log_scale):
     values = create_traffic(336)
     values[list(slots)] *= factor
     values = np.log1p(values) if log_scale else values
-    np.testing.assert_array_equal(replace_outliers(values[None], log_scale)[0], values)
+    assert not mark_outliers(values[None], log_scale).any()
+    assert not mark_outliers(values[None], log_scale, [(create_series(values), 336)]).any()
 
 
 def test_nightly_zeros_stay_and_bound_a_forecast_with_log_scale():
     history = np.log1p(create_traffic(336, 1e9) * (np.arange(336) % 96 > 20))[None]
-    np.testing.assert_array_equal(replace_outliers(history, True), history)
+    assert not mark_outliers(history, True).any()
     forecast = restore_values(history, np.array([[-0.5, 1.0]]), log_scale=True)[0]
     assert forecast[0] < history[0, -1] and forecast[1] == pytest.approx(history.max() + np.log(2))
 
@@ -104,7 +113,7 @@ def test_nightly_zeros_stay_and_bound_a_forecast_with_log_scale():
 def create_median_forecaster(log_scale):
     """Its interval is 5% around the value of the day before."""
 
-    def predict_values(history, _):
+    def predict_values(history, *_):
         spread = np.array([-0.05, 0, 0.05])
         values = history[:, -96:-84, None]
         return values + spread if log_scale else values * (1 + spread)
@@ -138,7 +147,7 @@ def test_validation_has_unclipped_targets_and_no_constant_history(tmp_path):
 def test_baseline_is_compared_on_the_series_that_have_it():
     forecaster = SimpleNamespace(
         options=WindowOptions(8, 12, 1, False),
-        predict_values=lambda history, _: history[:, -1:].repeat(12, 1),
+        predict_values=lambda history, *_: history[:, -1:].repeat(12, 1),
     )
     older = [create_series(create_traffic(96 * 10), name) for name in "ab"]
     expected = evaluate_forecaster(forecaster, older)
@@ -157,22 +166,40 @@ def test_horizon_is_scored_without_the_hindsight_of_a_revised_plan(tmp_path):
     (path := tmp_path / "a.csv").write_text("".join(lines))
     forecaster = SimpleNamespace(
         options=WindowOptions(8, 4, 1, False, Planning(known_columns=("weather",))),
-        predict_values=lambda _, covariates: np.sinh(covariates[:, 8:, 0].astype(np.float64)),
+        predict_values=lambda _, covariates, *__: np.sinh(covariates[:, 8:, 0].astype(np.float64)),
     )
     evaluation = evaluate_forecaster(forecaster, load_series(path, Schema(columns={"weather": Role.KNOWN})))
     assert evaluation.mean.model == pytest.approx(5 / values[:160].std(), rel=1e-3)
 
 
-@pytest.mark.xfail(strict=True, reason="Two long outages look like nightly zeros")
-def test_two_outages_are_gaps_with_log_scale():
-    values = create_traffic(336, 1e9)
-    values[200:230] = values[300:324] = 0
-    assert replace_outliers(np.log1p(values)[None], True).min() > 0
+@pytest.mark.parametrize(
+    ("interval_s", "slots", "factor", "log_scale"),
+    [
+        (300, range(50, 98), 0, True),
+        (600, range(20, 44), 0, True),
+        (300, range(50, 56), 100, False),
+        (900, [20, 52], 100, False),
+    ],
+    ids=["one-idle-night", "two-idle-nights", "one-nightly-peak", "two-daily-peaks"],
+)
+def test_daily_pattern_reaches_the_model_and_other_faults_do_not(interval_s, slots, factor, log_scale):
+    day = 86_400 // interval_s
+    values = create_traffic(8 * day, 1e9)
+    values[np.isin(np.arange(8 * day) % day, slots)] *= factor
+    for fault_count in (0, 1):
+        expected = np.log1p(values) if log_scale else values.copy()
+        if fault_count:
+            values[-20], expected[-20] = values[-20] * factor * 100, expected[-21]
+        series = Series("a", np.arange(len(values)), values, interval_s)
+        (group,) = iterate_groups([series], WindowOptions(336, 12, 1, log_scale))
+        np.testing.assert_array_equal(group.latest.replace_outliers()[0], expected[-336:])
 
 
-@pytest.mark.xfail(strict=True, reason="A row's index in its batch selects its expert")
 def test_further_series_changes_no_forecast_of_a_model_with_experts():
-    model, history = TrafficForecaster(expert_count=2, block_count=1), create_traffic().reshape(2, -1)
+    model = TrafficForecaster(expert_count=2, block_count=1)
     forecaster = Forecaster(model, model.build_stage(0, 1))
-    expected = forecaster.predict_values(history[1:])[0]
-    np.testing.assert_allclose(forecaster.predict_values(history)[1], expected, rtol=1e-5)
+    all_series = [create_series(create_traffic(), name) for name in "abcdefgh"]
+    expected = [row.value for row in iterate_forecasts(forecaster, all_series[1:])]
+    actual = [row.value for row in iterate_forecasts(forecaster, all_series)]
+    np.testing.assert_allclose(actual[12:], expected, rtol=1e-5)
+    assert len(set(expected[::12])) == 2, "both experts are used"

@@ -286,7 +286,7 @@ def test_quantile_scores_equal_a_direct_computation():
     options = WindowOptions(5, 1, 1, False, Planning(quantiles=(0.2, 0.9), backtest_count=0))
     values, offsets = np.random.default_rng(0).normal(size=500), np.array([-1.0, 0.25, 2.0])
     forecaster = SimpleNamespace(
-        options=options, predict_values=lambda history, _: history[:, -1:, None] + offsets
+        options=options, predict_values=lambda history, *_: history[:, -1:, None] + offsets
     )
     score = evaluate_forecaster(forecaster, [Series("a", np.arange(500), values, 3600)]).mean
     changes, deviation = np.diff(values)[399:], values[:400].std()
@@ -312,7 +312,7 @@ def create_level_forecaster(horizon, offsets, **planning):
     """Its forecast of each level is the last value plus that level's offset."""
     return SimpleNamespace(
         options=WindowOptions(5, horizon, 1, False, Planning(**planning)),
-        predict_values=lambda history, _: history[:, -1:, None] + np.tile(offsets, (horizon, 1)),
+        predict_values=lambda history, *_: history[:, -1:, None] + np.tile(offsets, (horizon, 1)),
     )
 
 
@@ -346,7 +346,7 @@ def test_interval_keeps_its_coverage_when_the_noise_grows_and_uses_no_later_valu
         planning = Planning(quantiles=(0.1, 0.9), backtest_count=backtest_count)
         forecaster = SimpleNamespace(
             options=WindowOptions(50, 100, 1, False, planning),
-            predict_values=lambda history, _: np.tile([-1.28, 0, 1.28], (len(history), 100, 1)),
+            predict_values=lambda history, *_: np.tile([-1.28, 0, 1.28], (len(history), 100, 1)),
         )
         scores.append(evaluate_forecaster(forecaster, [series], 0.5).mean)
     assert scores[0].coverage < 0.25 and 0.77 < scores[1].coverage < 0.82
@@ -357,7 +357,7 @@ def test_interval_keeps_its_coverage_when_the_noise_grows_and_uses_no_later_valu
 
 def test_linear_baseline_learns_only_from_the_values_before_the_split():
     options, slots = WindowOptions(48, 6, 1, False), np.arange(2000)
-    forecaster = SimpleNamespace(options=options, predict_values=lambda history, _: history[:, -6:])
+    forecaster = SimpleNamespace(options=options, predict_values=lambda history, *_: history[:, -6:])
     errors = [
         evaluate_forecaster(forecaster, [Series("a", slots, values, None)], 0.5).mean.linear
         for values in (np.sin(slots / 3), np.where(slots < 1000, np.sin(slots / 3), np.sin(slots / 1.5)))

@@ -38,15 +38,18 @@ class Batcher(abc.ABC):
         """Return batches whose targets follow the first `train_fraction` of `source`."""
 
 
+TimeGaps = tuple[tuple[float, float], ...]
+"""Sorted open intervals that contain no row's time, such as the one before the rows of a wrong clock."""
+
+
 class SeriesCursor(NamedTuple):
     """Where a stream of series is after a batch. The job stores it."""
 
     row_count: int = 0
     """Of the rows that added an observation, up to the batch's last."""
     latest_time: float | None = None
-    """Of these rows, except those that have only known columns, and the last `ahead_count`."""
-    ahead_count: int = 0
-    """The few rows that are far later than the others, as those of a wrong clock are."""
+    """Of these rows, except those that have only known columns."""
+    time_gaps: TimeGaps = ()
     digests: tuple[int, int] | None = None
     """Of the schema and of the last row's series key. Releases up to 0.5.0 wrote only the first two items."""
 

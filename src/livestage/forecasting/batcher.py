@@ -156,7 +156,7 @@ class WindowBatcher(SeriesBatcher):
         times = np.full(len(rows), -np.inf)  # A plan's times say nothing about which rows were fed.
         measured_rows = row_indices[~dataset.store.is_known[observations.series_indices]]
         times[measured_rows] = rows.times[measured_rows]
-        later_counts = np.append(0, np.cumsum(counts.mark_later(times[new_rows])))
+        later_counts = np.append(0, np.cumsum(counts.mark_new(times[new_rows])))
         dataset.check_roles(observations.select(is_unknown), len(new_rows) // self.rows_per_batch - 1)
         start, schema_digest = 0, compute_schema_digest(schema)
         while start < len(bounds) - 1:

@@ -4,15 +4,16 @@ A model's own quantiles are too narrow once the traffic differs from what it was
 those of conformalized quantile regression (Romano, Patterson and Candès, 2019), and are never negative.
 """
 
+import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from livestage.forecasting.covariates import Covariates
-from livestage.forecasting.outliers import replace_outliers
+from livestage.forecasting.outliers import Mask, Origins, fill_gaps, mark_outliers
 from livestage.forecasting.planning_options import MEDIAN
-from livestage.forecasting.series import FloatArray, Series, compute_log_scale, invert_log_scale
+from livestage.forecasting.series import FloatArray, IndexArray, Series, compute_log_scale, invert_log_scale
 from livestage.forecasting.windows import (
     MIN_OBSERVATION_COUNT,
     AnyWindowOptions,
@@ -26,6 +27,12 @@ class ModelInput(NamedTuple):
     history: FloatArray
     """[rows, context_length], on the model's scale."""
     covariates: Covariates | None
+    is_outlier: Mask
+    series_digests: IndexArray
+    """They select each row's expert, which must not depend on the other rows."""
+
+    def replace_outliers(self) -> FloatArray:
+        return fill_gaps(self.history, self.is_outlier)
 
 
 class Backtests(NamedTuple):
@@ -34,6 +41,15 @@ class Backtests(NamedTuple):
     inputs: list[ModelInput]
     targets: FloatArray
     """[rows, backtests x horizon]. NaN if the target does not count."""
+
+
+def create_model_input(
+    origins: Origins, values: FloatArray, covariates: Covariates | None, options: AnyWindowOptions
+) -> ModelInput:
+    """`values` and `covariates` are those of `read_windows`."""
+    history = values[:, : options.context_length]
+    digests = np.array([zlib.crc32(series.name.encode(errors="replace")) for series, _ in origins], np.int64)
+    return ModelInput(history, covariates, mark_outliers(history, options.log_scale, origins), digests)
 
 
 def count_backtests(options: AnyWindowOptions) -> int:
@@ -52,7 +68,7 @@ def read_backtests(origins: Sequence[tuple[Series, int]], options: AnyWindowOpti
         earlier = [(series, slot - count * options.horizon) for series, slot in origins]
         values, is_observed, is_known, covariates = read_windows(earlier, options)
         has_history = np.array([[slot >= MIN_OBSERVATION_COUNT] for _, slot in earlier])
-        inputs.append(ModelInput(values[:, : options.context_length], covariates))
+        inputs.append(create_model_input(earlier, values, covariates, options))
         parts.append(
             np.where(is_observed & is_known & has_history, values, np.nan)[:, options.context_length :]
         )
@@ -60,12 +76,12 @@ def read_backtests(origins: Sequence[tuple[Series, int]], options: AnyWindowOpti
 
 
 def widen_quantiles(
-    forecasts: Sequence[FloatArray], history: FloatArray, backtests: Backtests, options: AnyWindowOptions
+    forecasts: Sequence[FloatArray], latest: ModelInput, backtests: Backtests, options: AnyWindowOptions
 ) -> FloatArray:
-    """`forecasts` are that of `history`, and then those of the `backtests`."""
+    """`forecasts` are that of `latest`, and then those of the `backtests`."""
     if not backtests.inputs:
         return forecasts[0]
-    levels = get_planning(options).levels
+    history, levels = latest.history, get_planning(options).levels
     signs = np.sign(np.array(levels) - MEDIAN)
     misses = signs * (backtests.targets[..., None] - np.concatenate(forecasts[1:], axis=1))
     margins = np.zeros((len(history), 1, len(levels)))
@@ -74,7 +90,7 @@ def widen_quantiles(
         indices = [index, *np.flatnonzero(np.isclose(levels, 1 - levels[index], rtol=0, atol=1e-12))]
         coverage = 1 - len(indices) * min(levels[index], 1 - levels[index])
         margins[:, 0, index] = _compute_margins(misses[..., indices].max(axis=2), coverage)
-    usual = replace_outliers(history, options.log_scale)[..., None]
+    usual = latest.replace_outliers()[..., None]
     lowest = -_compute_upper_limits(-forecasts[0], -usual, options.log_scale)
     highest = _compute_upper_limits(forecasts[0], usual, options.log_scale)
     widened = np.sort(np.clip(forecasts[0] + signs * margins, lowest, highest))

@@ -36,10 +36,10 @@ from livestage.executor.cores import count_usable_cores
 from livestage.forecasting.covariates import Covariates
 from livestage.forecasting.model import TrafficForecaster
 from livestage.forecasting.options import FORECASTER_MODEL
-from livestage.forecasting.outliers import replace_outliers
+from livestage.forecasting.outliers import Mask, fill_gaps, mark_outliers
 from livestage.forecasting.planning_model import SETTINGS_NAME, PlanningForecaster, decode_settings
 from livestage.forecasting.planning_options import load_forecaster_options
-from livestage.forecasting.series import FloatArray
+from livestage.forecasting.series import FloatArray, IndexArray
 from livestage.forecasting.trained_state import TrainedStateLoader
 from livestage.forecasting.window_model import WindowModel, check_forecast
 from livestage.forecasting.windows import (
@@ -86,16 +86,23 @@ class Forecaster:
         install_threaded_operators()
         self._is_int8 = True
 
-    def predict_values(self, history: FloatArray, covariates: Covariates | None = None) -> FloatArray:
+    def predict_values(
+        self,
+        history: FloatArray,
+        covariates: Covariates | None = None,
+        is_outlier: Mask | None = None,
+        series_digests: IndexArray | None = None,
+    ) -> FloatArray:
         """Map [rows, context_length] values to the [rows, horizon] values that follow them.
 
         With `quantiles`, the result is [rows, horizon, levels]. `windows.read_windows` gives `covariates`.
-        Only a row with a negative value can have a negative forecast.
+        Only a row with a negative value can have a negative forecast. See `calibration.ModelInput`.
         """
         history = np.asanyarray(history, np.float64)  # Differences of integers can overflow.
-        history = replace_outliers(history, self.options.log_scale)
+        is_outlier = mark_outliers(history, self.options.log_scale) if is_outlier is None else is_outlier
+        history = fill_gaps(history, is_outlier)
         try:
-            return self._predict_rows(history, covariates)
+            return self._predict_rows(history, covariates, series_digests)
         except InvalidInputError:
             if len(history) == 1:  # A model with `squeeze()` needs a second row, which must have no effect.
                 with suppress_model_errors():
@@ -108,8 +115,10 @@ class Forecaster:
                         return first
             raise
 
-    def _predict_rows(self, history: FloatArray, covariates: Covariates | None) -> FloatArray:
-        batch = build_history_batch(history, self.options, covariates)
+    def _predict_rows(
+        self, history: FloatArray, covariates: Covariates | None, series_digests: IndexArray | None = None
+    ) -> FloatArray:
+        batch = build_history_batch(history, self.options, covariates, series_digests)
         with torch.no_grad(), report_model_errors("the forecast"):
             tensors = {name: torch.from_numpy(array) for name, array in batch.items()}
             context = contextvars.copy_context()

@@ -19,7 +19,6 @@ from livestage.forecasting.forecast import (
     iterate_groups,
     list_columns,
 )
-from livestage.forecasting.outliers import replace_outliers
 from livestage.forecasting.series import FloatArray, Series
 from livestage.forecasting.windows import (
     AnyWindowOptions,
@@ -91,15 +90,13 @@ def _build_batch(item: ModelInput, options: AnyWindowOptions) -> dict[str, NDArr
     """A model with `squeeze()` needs a second row."""
     rows = [0, 0] if len(item.history) == 1 else slice(None)
     covariates = None if item.covariates is None else item.covariates[rows]
-    return build_history_batch(replace_outliers(item.history[rows], options.log_scale), options, covariates)
+    return build_history_batch(item.replace_outliers()[rows], options, covariates, item.series_digests[rows])
 
 
 def _restore_output(item: ModelInput, output: Any, options: AnyWindowOptions) -> FloatArray:
     row_count = len(item.history)
     check_forecast_shape(output, np.ndarray, max(2, row_count), options.horizon, get_planning(options).levels)
-    return restore_values(
-        replace_outliers(item.history, options.log_scale), output[:row_count], options.log_scale
-    )
+    return restore_values(item.replace_outliers(), output[:row_count], options.log_scale)
 
 
 def _load_window_options(manifest: JobManifest) -> AnyWindowOptions:

@@ -10,7 +10,13 @@ from typing import TYPE_CHECKING, NamedTuple
 import numpy as np
 
 from livestage.feed.notices import Notices
-from livestage.forecasting.calibration import Backtests, ModelInput, read_backtests, widen_quantiles
+from livestage.forecasting.calibration import (
+    Backtests,
+    ModelInput,
+    create_model_input,
+    read_backtests,
+    widen_quantiles,
+)
 from livestage.forecasting.covariates import load_holidays
 from livestage.forecasting.options import ForecasterOptions
 from livestage.forecasting.prefetch import prefetch_items
@@ -74,7 +80,7 @@ def list_columns(options: AnyWindowOptions) -> list[str]:
 
 
 def count_batch_rows(options: AnyWindowOptions) -> int:
-    """A row's position in its batch selects its expert, so a model with experts keeps `MAX_BATCH_ROWS`."""
+    """A model with experts computes each row by itself, and keeps `MAX_BATCH_ROWS`."""
     if not isinstance(options, ForecasterOptions) or options.expert_count > 1:
         return MAX_BATCH_ROWS
     return min(MAX_BATCH_ROWS, max(2, MAX_BATCH_ACTIVATION_COUNT // (options.patch_count * options.width)))
@@ -94,11 +100,10 @@ def iterate_groups(all_series: Iterable[Series], options: AnyWindowOptions) -> I
         omitted_names += [series.name for series in itertools.compress(group, ~is_complete)]
         if group := list(itertools.compress(group, is_complete)):
             has_group = True
-            latest = ModelInput(
-                values[is_complete, : options.context_length],
-                None if covariates is None else covariates[is_complete],
-            )
-            backtests = read_backtests(list(itertools.compress(origins, is_complete)), options)
+            origins = list(itertools.compress(origins, is_complete))
+            covariates = None if covariates is None else covariates[is_complete]
+            latest = create_model_input(origins, values[is_complete], covariates, options)
+            backtests = read_backtests(origins, options)
             yield SeriesGroup([item.name for item in group], [item.axis for item in group], latest, backtests)
     lacked = f"numbers in known_columns {list(planning.known_columns)} for all {options.horizon} next slots"
     if omitted_names and not has_group:
@@ -124,7 +129,7 @@ def create_forecasts(
     group: SeriesGroup, outputs: Sequence[FloatArray], options: AnyWindowOptions
 ) -> Iterator[SeriesForecast]:
     """`outputs` are the forecasts of `group.list_inputs()`, on the scale of their histories."""
-    predictions = widen_quantiles(outputs, group.latest.history, group.backtests, options)
+    predictions = widen_quantiles(outputs, group.latest, group.backtests, options)
     if options.log_scale:
         predictions = invert_log_scale(predictions)
     times: dict[TimeAxis, list[str]] = {}

@@ -1,19 +1,20 @@
 """Counts the rows of a stream of series, also after its state was lost."""
 
+import itertools
 import zlib
 
 import msgspec
 import numpy as np
 from msgspec import Struct
 
-from livestage.feed.batcher import SeriesCursor
+from livestage.feed.batcher import SeriesCursor, TimeGaps
 from livestage.feed.schema import Schema
 from livestage.forecasting.series import FloatArray
 
 STATE_VERSION = 1
-MAX_AHEAD_COUNT = 64
-MAX_TIME_STEP = 7200.0
-"""After a longer step, the cursor's time follows only once more than `MAX_AHEAD_COUNT` rows have."""
+MIN_TIME_GAP = 7200.0
+LATEST_GAP_COUNT, LONGEST_GAP_COUNT = 64, 4
+"""The gaps that a cursor has. With 52 bytes each at most, they fit in `MAX_CURSOR_BYTES`."""
 
 
 class RowCounts(Struct):
@@ -26,13 +27,14 @@ class RowCounts(Struct):
     stored_count: int = 0
     """Those that were added to this state."""
     proven_count: int = 0
-    """Those of the last cursor that was ahead of this state, and the added ones after `proven_time`."""
+    """Those of the last cursor that was ahead of this state, and the added ones that it cannot have."""
     proven_time: float | None = None
     latest_time: float | None = None
     skipped_count: int = 0
     """The first rows, which made no batch, since no series was long enough."""
-    ahead_times: list[float] = []
-    """Of the rows after `latest_time`."""
+    time_gaps: TimeGaps = ()
+    proven_gaps: TimeGaps = ()
+    """They and `proven_time` are those of the cursor of `proven_count`."""
     digests: tuple[int, int] | None = None
     expected_digests: tuple[int, int] | None = None
     """The `digests` of the cursor of `proven_count`, until the source has shown that series."""
@@ -43,35 +45,48 @@ class RowCounts(Struct):
         return max(self.stored_count, self.proven_count)
 
     def get_cursor(self, row_count: int) -> SeriesCursor:
-        return SeriesCursor(row_count, self.latest_time, len(self.ahead_times), self.digests)
+        return SeriesCursor(row_count, self.latest_time, self.time_gaps, self.digests)
 
     def adopt_cursor(self, cursor: SeriesCursor) -> None:
-        if (row_count := cursor.row_count - cursor.ahead_count) > self.get_total():
-            self.proven_count, self.proven_time = row_count, cursor.latest_time
+        if cursor.row_count > self.get_total():
+            self.proven_count, self.proven_time, self.proven_gaps, _ = cursor
             self.digests = self.expected_digests = cursor.digests
             self.unproven_count = 0
-            if cursor.latest_time is not None:
-                self._advance_time(cursor.latest_time)
+            self._add_ranges(_list_ranges(cursor.latest_time, cursor.time_gaps))
 
-    def mark_later(self, times: FloatArray) -> np.ndarray:
-        return times > (-np.inf if self.proven_time is None else self.proven_time)
+    def mark_new(self, times: FloatArray) -> np.ndarray:
+        """Mark the times that no row of the adopted cursor has."""
+        if self.proven_time is None:
+            return times > -np.inf
+        starts, ends = _list_ranges(self.proven_time, self.proven_gaps).T
+        return np.asarray(times > ends[starts.searchsorted(times, side="right") - 1])
 
     def add_rows(self, times: FloatArray, digests: tuple[int, int]) -> None:
         """A row with only known columns has the time -inf. `digests` are those of the last row."""
         self.stored_count += len(times)
-        self.proven_count += (later_count := int(np.count_nonzero(self.mark_later(times))))
-        self.unproven_count += int(np.count_nonzero(times > -np.inf)) - later_count
+        self.proven_count += (new_count := int(np.count_nonzero(self.mark_new(times))))
+        self.unproven_count += int(np.count_nonzero(times > -np.inf)) - new_count
         self.digests = digests
-        earlier = [] if self.latest_time is None else [self.latest_time]
-        times = times[times > max(earlier, default=-np.inf)]
-        if len(times):
-            times = np.sort(np.concatenate([earlier, self.ahead_times, times]))[-MAX_AHEAD_COUNT - 1 :]
-            self.ahead_times = times.tolist()
-            self._advance_time(float(times[np.argmax(np.diff(times, append=np.inf) > MAX_TIME_STEP)]))
+        self._add_ranges(times[times > -np.inf, None].repeat(2, axis=1))
 
-    def _advance_time(self, time: float) -> None:
-        self.latest_time = latest_time = time if self.latest_time is None else max(time, self.latest_time)
-        self.ahead_times = [item for item in self.ahead_times if item > latest_time]
+    def _add_ranges(self, ranges: FloatArray) -> None:
+        """Omitting a gap is safe, since its rows then count as possibly fed."""
+        if not len(ranges := np.concatenate([_list_ranges(self.latest_time, self.time_gaps), ranges])):
+            return
+        starts, ends = ranges[ranges[:, 0].argsort()].T
+        ends = np.maximum.accumulate(ends)
+        indices = np.flatnonzero((lengths := starts[1:] - ends[:-1]) > MIN_TIME_GAP)
+        if len(indices) > LATEST_GAP_COUNT:
+            longest = indices[lengths[indices].argsort(kind="stable")[-LONGEST_GAP_COUNT:]]
+            indices = np.union1d(indices[-LATEST_GAP_COUNT:], longest)
+        self.latest_time = float(ends[-1])
+        self.time_gaps = tuple(zip(ends[indices].tolist(), starts[indices + 1].tolist(), strict=True))
+
+
+def _list_ranges(latest_time: float | None, gaps: TimeGaps) -> FloatArray:
+    """Return the closed intervals, of shape [count, 2], that can contain a row's time."""
+    bounds = [] if latest_time is None else [-np.inf, *itertools.chain(*gaps), latest_time]
+    return np.array(bounds, np.float64).reshape(-1, 2)
 
 
 def compute_key_digest(encoded_key: str) -> int:

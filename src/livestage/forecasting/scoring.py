@@ -12,9 +12,13 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
-from livestage.forecasting.calibration import read_backtests, score_quantiles, widen_quantiles
+from livestage.forecasting.calibration import (
+    create_model_input,
+    read_backtests,
+    score_quantiles,
+    widen_quantiles,
+)
 from livestage.forecasting.evaluation import Forecaster
-from livestage.forecasting.outliers import replace_outliers
 from livestage.forecasting.series import FloatArray, IndexArray, Series
 from livestage.forecasting.time_scales import SECONDS_PER_DAY
 from livestage.forecasting.windows import (
@@ -91,7 +95,7 @@ class LinearBaseline:
         self._weights = np.linalg.solve(gram, products)
 
     def predict_values(self, history: FloatArray) -> FloatArray:
-        history = replace_outliers(history, self._options.log_scale)[:, -self._options.context_length :]
+        history = history[:, -self._options.context_length :]
         inputs = _append_constant(build_history_batch(history, self._options)["history"])
         return restore_values(history, inputs @ self._weights, self._options.log_scale)
 
@@ -165,14 +169,13 @@ def _score_series(
         windows, backtests = read_windows(rows, options, is_scored=True), read_backtests(rows, options)
         history, targets = np.hsplit(windows.values, [options.context_length])
         is_scored = (windows.is_observed & windows.is_known)[:, options.context_length :]
-        outputs = [
-            forecaster.predict_values(*item) for item in [(history, windows.covariates), *backtests.inputs]
-        ]
-        median, quantiles = split_forecast(widen_quantiles(outputs, history, backtests, options), planning)
+        latest = create_model_input(rows, windows.values, windows.covariates, options)
+        outputs = [forecaster.predict_values(*item) for item in [latest, *backtests.inputs]]
+        median, quantiles = split_forecast(widen_quantiles(outputs, latest, backtests, options), planning)
         target_slots = first_targets[:, None] + np.arange(options.horizon)
         forecasts = {"model": median, "last_value": history[:, -1:]}
         forecasts |= {name: series.get_values(target_slots - lag)[0] for name, lag in lags.items()}
-        forecasts |= {"linear": linear.predict_values(history)} if linear else {}
+        forecasts |= {"linear": linear.predict_values(latest.replace_outliers())} if linear else {}
         for name, forecast in forecasts.items():
             sums[name] += np.abs(forecast - targets)[is_scored].sum() / deviation
         errors = (targets[..., None] - quantiles)[is_scored] / deviation

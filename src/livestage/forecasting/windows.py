@@ -15,7 +15,7 @@ from livestage.feed.schema import Role, Schema
 from livestage.forecasting.covariates import Covariates, compute_covariates
 from livestage.forecasting.options import ForecasterOptions, Size
 from livestage.forecasting.planning_options import MEDIAN, NO_PLANNING, Planning, PlanningOptions
-from livestage.forecasting.series import FloatArray, Series
+from livestage.forecasting.series import FloatArray, IndexArray, Series
 from livestage.protocol.errors import InvalidInputError
 
 MIN_OBSERVATION_COUNT = 24
@@ -97,7 +97,10 @@ def compute_normalization(history: FloatArray) -> tuple[FloatArray, FloatArray]:
 
 
 def build_history_batch(
-    history: FloatArray, options: AnyWindowOptions, covariates: Covariates | None = None
+    history: FloatArray,
+    options: AnyWindowOptions,
+    covariates: Covariates | None = None,
+    series_digests: IndexArray | None = None,
 ) -> dict[str, NDArray[Any]]:
     """Return the model's inputs for `history`, which has `context_length` values per row."""
     batch: dict[str, NDArray[Any]] = {"history": _normalize_values(history, history)}
@@ -108,8 +111,9 @@ def build_history_batch(
             raise InvalidInputError(f"covariates has the shape {actual}, expected {list(shape)}")
         batch["covariates"] = np.ascontiguousarray(covariates, np.float32)
     if isinstance(options, ForecasterOptions) and options.expert_count > 1:
-        # Round-robin routing gives every expert the same share of every batch.
-        batch["expert"] = np.arange(len(history), dtype=np.int64) % options.expert_count
+        # In training, round-robin routing gives every expert the same share of every batch.
+        keys = np.arange(len(history), dtype=np.int64) if series_digests is None else series_digests
+        batch["expert"] = keys % options.expert_count
     return batch
 
 
