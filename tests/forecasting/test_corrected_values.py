@@ -153,3 +153,14 @@ def test_wrong_clock_of_one_cell_moves_no_other_forecast(tmp_path, cells, has_pl
     append_text(path, format_rows(early_slots))
     ends = [item.slot_count + item.axis.trailing_slot_count for item in load_series(path, schema)]
     assert ends == [133] + [100] * (len(cells) - 1)
+
+
+@pytest.mark.parametrize(("later_slots", "end"), [([132], 100), (range(100, 133), 133)])
+def test_empty_rows_of_one_of_two_cells_are_failed_polls_unless_the_other_skips_them(
+    tmp_path, later_slots, end
+):
+    empty_rows = "".join(f"{START_TIME + 900 * slot},b,,7\n" for slot in range(100, 150))
+    (path := tmp_path / "a.csv").write_text(HEADER + format_rows(range(100), "ab") + empty_rows)
+    append_text(path, format_rows(later_slots))
+    all_series = load_series(path, Schema(columns={"users": Role.IGNORE}))
+    assert [item.slot_count + item.axis.trailing_slot_count for item in all_series] == [133, end]

@@ -203,3 +203,10 @@ def test_further_series_changes_no_forecast_of_a_model_with_experts():
     actual = [row.value for row in iterate_forecasts(forecaster, all_series)]
     np.testing.assert_allclose(actual[12:], expected, rtol=1e-5)
     assert len(set(expected[::12])) == 2, "both experts are used"
+
+
+@pytest.mark.xfail(strict=True, reason="A surge within 20 times the usual range becomes a part of that range")
+def test_last_outlier_after_a_surge_of_its_size_is_a_gap():
+    values = create_traffic(336)
+    values[-60:-48] = values[-1] = 20_000
+    assert mark_outliers(values[None], False, [(create_series(values), 336)])[0, -1]

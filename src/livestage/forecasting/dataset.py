@@ -58,6 +58,8 @@ MAX_INSERTED_COUNT = 512
 """Sorting all series is faster than inserting more than this many."""
 MAX_EXCESS_RATIO = 1.25
 """A series discards old slots once it has this multiple of those that it retains."""
+MAX_STEP_RATIO = 3.5
+"""A step between rows of more than this multiple of the usual one can be a wrong clock's."""
 MIN_UNIX_TIME = 1e8
 """In a source that has both dates and indices, a smaller time is an index."""
 
@@ -486,13 +488,18 @@ class SeriesDataset:
         """Return the time up to which each series' id was measured, or else most of the series.
 
         The latest time of all series would let one device's wrong clock move the forecasts of the others.
-        If half of the series end earlier, their empty rows are failed polls, unless they can be a plan.
+        If half of the series end earlier, their empty rows are failed polls, unless they can be a plan,
+        or the other half has skipped the time after them.
         """
         indices = self.trainable_indices
         last_times = self.store.get_last_times(np.array(indices))
-        common_time = float(np.quantile(last_times, 0.5, method="lower" if self._known_names else "higher"))
+        common_time, later_time = (np.quantile(last_times, 0.5, method=item) for item in ("lower", "higher"))
+        if later_time > common_time and not self._known_names:
+            steps = np.diff(times := self._get_sample(indices[np.argmax(last_times == later_time)]).times)
+            if steps[times[1:] > common_time].max() <= MAX_STEP_RATIO * np.quantile(steps, 0.75):
+                common_time = later_time
         ids = [self.index.get_key(series_index)._replace(column="") for series_index in indices]
-        id_times = dict.fromkeys(ids, common_time)
+        id_times = dict.fromkeys(ids, float(common_time))
         for key, time in zip(ids, last_times.tolist(), strict=True):
             id_times[key] = max(id_times[key], time)
         return {series_index: id_times[key] for series_index, key in zip(indices, ids, strict=True)}

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from livestage.feed.batcher import SeriesCursor, TimeGaps
-from livestage.feed.schema import Schema
+from livestage.feed.schema import VALUE_ROLES, Role, Schema
 from livestage.forecasting.series import FloatArray
 
 STATE_VERSION = 1
@@ -94,4 +94,9 @@ def compute_key_digest(encoded_key: str) -> int:
 
 
 def compute_schema_digest(schema: Schema) -> int:
-    return zlib.crc32(msgspec.msgpack.encode(schema, order="sorted"))
+    """It covers only what the series' keys depend on, whether that was stated or inferred."""
+    id_names, value_names = (
+        sorted(name for name, role in schema.columns.items() if role in roles)
+        for roles in ({Role.ID}, VALUE_ROLES)
+    )
+    return zlib.crc32(msgspec.msgpack.encode([id_names, value_names, schema.file_id, schema.encoding]))
