@@ -210,3 +210,10 @@ def test_last_outlier_after_a_surge_of_its_size_is_a_gap():
     values = create_traffic(336)
     values[-60:-48] = values[-1] = 20_000
     assert mark_outliers(values[None], False, [(create_series(values), 336)])[0, -1]
+
+
+def test_two_outages_are_gaps_with_log_scale():
+    values = create_traffic(336, 1e9)
+    values[200:230] = values[300:324] = 0
+    history = np.log1p(values)
+    assert (mark_outliers(history[None], True, [(create_series(history), 336)])[0] == (values == 0)).all()
