@@ -44,6 +44,8 @@ class Context:
         self.unreachable_store_members: tuple[str, ...] = ()
         self.removed_names: frozenset[str] = frozenset()
         """The nodes that `init --update` has removed from the fleet file."""
+        self.own_ip_addresses: frozenset[str] = frozenset()
+        """Those of this coordinator's `host`, once its lookup has succeeded."""
         self.stateless_workers: set[str] = set()
         """The workers whose last heartbeat showed a disk without a stage."""
         self.revocation_key = b""

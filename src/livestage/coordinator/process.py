@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from livestage.coordinator.api.server import serve_api
+from livestage.coordinator.context import Context
 from livestage.coordinator.machine import Coordinator
 from livestage.coordinator.snapshots.initial import InitialSnapshot
 from livestage.coordinator.stores import open_store
@@ -22,6 +23,7 @@ from livestage.protocol.environment import FileSystem
 from livestage.protocol.errors import CorruptDataError, InvalidInputError, InvariantError
 from livestage.protocol.job import JobManifest
 from livestage.protocol.nodes import CoordinatorConfig, CoordinatorEndpoint
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.storage.files import (
     LocalFileSystem,
     lock_directory,
@@ -32,6 +34,7 @@ from livestage.storage.restore_files import install_uploads
 from livestage.storage.snapshot_check import verify_snapshot
 from livestage.transport.environment import AsyncioEnvironment, run_event_loop
 from livestage.transport.event_log import abort_process
+from livestage.transport.name_cache import NameCache
 
 OWNER_FILE = "owner.json"
 OWNER_FORMAT_VERSION = 1
@@ -106,6 +109,15 @@ class _EventLogHandler(logging.Handler):
         self._environment.log_event("library_error", logger=record.name, message=self.format(record))
 
 
+async def _resolve_own_host(context: Context, address: str) -> None:
+    while not context.own_ip_addresses:
+        try:
+            targets = await NameCache().resolve_address(address)
+            context.own_ip_addresses = frozenset(target[0] for _, target in targets)
+        except OSError:
+            await asyncio.sleep(TIMEOUTS.demotion_s)
+
+
 async def _collect_garbage_periodically() -> None:
     """A follower needs days to reach `_COLLECTION_THRESHOLD`, and its reference cycles own native memory."""
     while True:
@@ -152,6 +164,7 @@ async def _serve(
             config,
             lambda path: verify_snapshot(Path(config.data_directory, path)),
         )
+        stack.callback(loop.create_task(_resolve_own_host(coordinator.context, endpoint.address)).cancel)
         environment.set_message_handler(coordinator.handle_message)
         environment.defer_worker_reads()
         environment.listen(endpoint.address, config.listen_host)

@@ -153,6 +153,7 @@ class Fleet:
         """False only for a fleet on one machine, in which each worker counts as a server."""
         self._has_one_host_stage = False
         self._coordinator_set = context.coordinator_set
+        self._own_ip_addresses = context.own_ip_addresses
         self._revoked = state.settings.revoked
         self._context = context
         self._state = state
@@ -312,7 +313,10 @@ class Fleet:
 
     def update_liveness(self, is_idle: bool) -> bool:
         """Return whether a worker has fallen silent. If `is_idle`, members may know of no pending step."""
-        is_set_changed = self._coordinator_set is not self._context.coordinator_set
+        is_set_changed = (
+            self._coordinator_set is not self._context.coordinator_set
+            or self._own_ip_addresses is not self._context.own_ip_addresses
+        )
         if self._has_one_host_stage or is_set_changed or self._revoked != self._state.settings.revoked:
             self._update_hosts()
         self._heartbeat_interval_s = (
@@ -378,6 +382,7 @@ class Fleet:
         machine would wait for its former address.
         """
         self._revoked, self._coordinator_set = self._state.settings.revoked, self._context.coordinator_set
+        self._own_ip_addresses = self._context.own_ip_addresses
         self._has_one_host_stage = self._state.head > 0 and not all(
             map(self._has_had_two_hosts, range(len(self.stages)))
         )
@@ -386,9 +391,11 @@ class Fleet:
             for name, worker in self.workers.items()
             if name not in self._revoked and not (self._has_one_host_stage and self._is_absent(worker))
         ]
+        # A worker that joins on this machine has its IP address, even if the coordinator has a DNS name.
+        remote = [item for item in addresses if get_host(item).strip("[]") not in self._own_ip_addresses]
         self.has_hosts_for_quorums = (
             any(name not in self._revoked for name in self._context.config.remote_workers)
-            or has_several_hosts([*addresses, *(item.address for item in self._coordinator_set.endpoints)])
+            or has_several_hosts([*remote, *(item.address for item in self._coordinator_set.endpoints)])
             or has_hosts_for_quorums(addresses, len(self.stages))
         )
         for stage in self.stages:
