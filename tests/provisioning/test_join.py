@@ -239,6 +239,19 @@ def test_joined_worker_follows_a_renewal_without_its_token(tmp_path):
         asyncio.run(absent.refresh_files())
 
 
+def test_worker_that_missed_the_end_of_a_renewal_joins_with_a_new_token(tmp_path):
+    with start_cluster(tmp_path / "fleet", 1) as cluster:
+        worker = join_fleet(cluster, write_token(cluster, tmp_path / "token"), "absent", tmp_path / "data")
+        run_command("renew", cluster.directory)
+        asyncio.run(worker.refresh_files())
+        for _ in range(3):
+            run_command("renew", cluster.directory)
+        write_token(cluster, tmp_path / "token")
+        asyncio.run(worker.refresh_files())
+        (tmp_path / "token").unlink()
+        asyncio.run(worker.refresh_files())
+
+
 def read_key(data_directory):
     return (data_directory / "credentials" / "node.pem").read_text().partition("BEGIN PRIVATE KEY")[2]
 

@@ -29,7 +29,7 @@ from livestage.provisioning.fleet_config import WorkerSettings, join_address
 from livestage.provisioning.tokens import JoinToken, get_certificate_name
 from livestage.storage.files import LocalFileSystem, write_file_atomically
 from livestage.storage.memory import create_memory_file
-from livestage.transport.certificates import check_node_name, create_key, encode_key
+from livestage.transport.certificates import check_node_name, create_key, encode_key, read_certificates
 from livestage.transport.identity import (
     CertificateRole,
     create_client_context,
@@ -146,13 +146,26 @@ class JoinedWorker:
                     await self._write_file(_NEXT_KEY_NAME, encode_key(create_key()))
                 await self._request_files(self._tls, key, _read_key(next_key_path))
             next_key_path.unlink(missing_ok=True)
-        except (AccessDeniedError, ConflictError) as error:
+        except (AccessDeniedError, ConflictError, UnavailableError) as error:
+            if isinstance(error, UnavailableError) and not self._is_authority_obsolete():
+                raise
             try:
                 await self._join_with_token()
             except LivestageError as token_error:
                 is_final = str(error).endswith(" is revoked") and isinstance(token_error, ConflictError)
                 error_type = RevokedWorkerError if is_final else type(error)
                 raise error_type(f"{error}. Joining again failed: {token_error}") from None
+
+    def _is_authority_obsolete(self) -> bool:
+        """Return whether the token shows that a renewal has dropped the authority of this worker's key.
+
+        A coordinator refuses such a key with a reset, which alone is no different from an outage.
+        """
+        with contextlib.suppress(InvalidInputError):
+            if self._token_path is not None:
+                issuer = read_certificates(self._tls.certificate)[-1]
+                return not JoinToken.load(self._token_path).has_authority(issuer.issuer)
+        return False
 
     async def _join_with_token(self) -> None:
         if self._token_path is None:

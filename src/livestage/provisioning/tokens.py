@@ -47,6 +47,9 @@ class JoinToken(msgspec.Struct, frozen=True, array_like=True):
     def encode(self) -> str:
         return (_PREFIX + base64.urlsafe_b64encode(msgspec.msgpack.encode(self))).decode()
 
+    def has_authority(self, subject: x509.Name) -> bool:
+        return any(item.subject == subject for item in x509.load_pem_x509_certificates(self.authorities))
+
     @property
     def name(self) -> str:
         return get_certificate_name(self.credentials)
