@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from livestage.protocol.api import ObsoleteKeysRequest
 from livestage.protocol.config_files import save_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, format_key_id, get_revoked_name
+from livestage.protocol.timeouts import TIMEOUTS
 from livestage.provisioning import join
 from livestage.provisioning.fleet import load_applied_fleet, update_fleet
 from livestage.provisioning.fleet_config import FleetWorker
@@ -22,7 +24,7 @@ from livestage.testbed.ports import reserve_port
 from tests.commands import run_command
 from tests.operations.helpers import commit_batches, create_batch, create_job
 from tests.provisioning.helpers import add_operator, copy_credentials
-from tests.provisioning.joining import join_fleet, write_token
+from tests.provisioning.joining import join_fleet, wait_for_worker, write_token
 
 pytestmark = pytest.mark.cluster
 
@@ -104,6 +106,22 @@ def test_keys_in_service_end_by_themselves_after_a_restart_of_the_leader(tmp_pat
         run_command("drain", "server-2", cluster=cluster)
         cluster.wait_until(lambda: list_revoked_names(cluster) == [*names, "server-2"])
         assert commit_batches(cluster.client, 1) == 3
+
+
+def test_silence_ends_a_reissued_key_only_during_an_update(cluster, fleet_directory):
+    def pause_until_silent():
+        cluster.pause_node("server-0")
+        wait_for_worker(cluster, "server-0", lambda worker: not worker.is_live)
+
+    assert "still needs server-0" in run_update(fleet_directory, "--reissue=server-0")
+    pause_until_silent()
+    time.sleep(2 * TIMEOUTS.demotion_s)  # The leader checks the keys several times.
+    assert list_revoked_names(cluster) == []
+    cluster.resume_node("server-0")
+    assert commit_batches(cluster.client, 1) == 2
+    pause_until_silent()
+    run_update(fleet_directory)
+    assert list_revoked_names(cluster) == ["server-0"]
 
 
 @pytest.mark.parametrize("is_sent", [True, False])
@@ -194,6 +212,15 @@ def test_producer_name_belongs_to_its_first_certificate(cluster, change):
         else:
             run_update(cluster.directory, producers=("second",))
         assert second.submit_batch(create_batch(6), "traffic", 4) == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AccessDeniedError, reason="the job sees a new role as a reissue")
+def test_producer_name_is_free_after_its_owner_changes_its_role(cluster):
+    with Client.from_file(add_operator(cluster, "first", "producers")) as first:
+        first.submit_batch(create_batch(2), "traffic", 1)
+    run_update(cluster.directory, producers=("second",), monitors=("first",))
+    with Client.from_file(cluster.directory / "second/client.toml") as second:
+        assert second.submit_batch(create_batch(3), "traffic", 2) == 3
 
 
 @pytest.mark.parametrize("source", ["command", "later backup", "workers", "refused restore"])

@@ -80,7 +80,7 @@ def send_obsolete_keys(directory: Path, fleet: FleetConfig) -> list[str]:
             f"{directory / AUTHORITY_DIRECTORY} to each coordinator, beside its node.crt."
         ]
     conditions = (
-        (response.replaced, "stops, or has its new files"),
+        (response.replaced, "has its new files, or has left its stage"),
         (response.removed, "is drained, or is no longer a coordinator"),
     )
     return [

@@ -84,7 +84,7 @@ class RevocationWatcher:
                 self._coordinator.revoke_names(key_ids, lambda _: None)  # The next iteration repeats it.
 
     async def repeat_key_probes(self) -> None:
-        """Revoke the replaced key of a live node once that node presents another."""
+        """Revoke the replaced key of a node in service once that node presents another."""
         while True:
             await asyncio.sleep(TIMEOUTS.demotion_s)
             if self._coordinator.is_leader:
@@ -101,6 +101,8 @@ class RevocationWatcher:
         unrevoked = tuple(key_id for key_id in replaced if key_id not in revoked)
         await await_callback(partial(coordinator.store_obsolete_keys, unrevoked, body.removed))
         due, revoked = set(self._list_due_keys()), set(self._get_leader().state.settings.revoked)
+        # Only a request ends the key of a silent node: later, a link drop would lock out one that is needed.
+        due.update(key for key in self._list_replaced_keys() if not self._is_live(get_revoked_name(key)))
         # A repeated request must also wait for the nodes.
         if key_ids := sorted(due | revoked.intersection((*replaced, *body.removed))):
             await await_callback(partial(coordinator.revoke_names, key_ids))
@@ -113,7 +115,7 @@ class RevocationWatcher:
     async def _presents_other_key(self, key_id: str) -> bool:
         name, tls = get_revoked_name(key_id), self._coordinator.context.config.tls
         with contextlib.suppress(OSError, LivestageError):
-            if (address := self._find_live_address(name)) is not None:
+            if (address := self._find_address(name)) is not None:
                 context = create_client_context(tls, checks_validity_period=False)
                 context.check_hostname = False
                 async with asyncio.timeout(TIMEOUTS.demotion_s):
@@ -129,16 +131,19 @@ class RevocationWatcher:
             raise NotLeaderError(self._coordinator.get_leader())
         return leader
 
-    def _find_live_address(self, name: str) -> str | None:
-        """Return `None` unless `name` is a live coordinator, or a live member of a stage."""
-        coordinator = self._coordinator
-        if (endpoint := coordinator.coordinator_set.find_endpoint(name)) is not None:
-            is_live = name in (coordinator.context.name, *coordinator.get_node().peers.get_live_peers())
-            return endpoint.address if is_live else None
+    def _find_address(self, name: str) -> str | None:
+        """Return `None` unless `name` is a coordinator, or a member of a stage."""
+        if (endpoint := self._coordinator.coordinator_set.find_endpoint(name)) is not None:
+            return endpoint.address
         worker = self._get_leader().fleet.workers.get(name)
-        return (
-            worker.member.address if worker and worker.is_live and worker.member.stage is not None else None
-        )
+        return worker.member.address if worker and worker.member.stage is not None else None
+
+    def _is_live(self, name: str) -> bool:
+        coordinator = self._coordinator
+        if coordinator.coordinator_set.find_endpoint(name) is not None:
+            return name in (coordinator.context.name, *coordinator.get_node().peers.get_live_peers())
+        worker = self._get_leader().fleet.workers.get(name)
+        return worker is not None and worker.is_live
 
     def _get_paused_duration(self) -> float:
         context = self._coordinator.context
@@ -170,9 +175,7 @@ class RevocationWatcher:
 
     def _list_due_keys(self) -> list[str]:
         stored = set(self._coordinator.get_node().revocations.enforced.entries)
-        unused = [
-            key for key in self._list_replaced_keys() if not self._find_live_address(get_revoked_name(key))
-        ]
+        unused = [key for key in self._list_replaced_keys() if not self._find_address(get_revoked_name(key))]
         removed = [key_id for key_id in self._list_removed_keys() if key_id not in stored]
         if removed:
             state = self._get_leader().state
