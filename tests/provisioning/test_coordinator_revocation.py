@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from livestage.protocol.config_files import load_config
 from livestage.protocol.errors import InvalidInputError
 from livestage.protocol.revocations import OBSOLETE_KEYS_FILE, ObsoleteKeys, format_key_id
-from livestage.provisioning.coordinator_change import CoordinatorChange
+from livestage.provisioning.coordinator_change import revoke_removed_coordinators
 from livestage.provisioning.credentials import ETCD_CLIENT_PREFIX, ETCD_MEMBER_PREFIX
 from livestage.provisioning.etcd_config import ETCD_REVOCATION_LIST_NAME
 from livestage.provisioning.etcd_revocations import describe_etcd_revocation
@@ -20,6 +20,7 @@ from livestage.provisioning.fleet import (
     FleetCoordinator,
     FleetWorker,
     create_fleet,
+    load_applied_fleet,
     update_fleet,
 )
 from livestage.provisioning.renewal import Renewal
@@ -140,9 +141,7 @@ MOVED_FLEET = replace(FLEET, coordinators=(replace(HOSTS[0], host="127.0.0.9"), 
 
 def finish_change(directory: Path) -> list[str]:
     """Run the last step of `change-coordinators`, and return its messages."""
-    messages: list[str] = []
-    CoordinatorChange(directory, 1, messages.append)._revoke_removed_members()
-    return messages
+    return revoke_removed_coordinators(directory, load_applied_fleet(directory))
 
 
 @pytest.mark.parametrize("is_undone", [False, True])
