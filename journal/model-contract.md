@@ -131,6 +131,7 @@ Three limits were decided on that ground:
 | Follow three marks in the audit's pass | Chosen |
 
 - **The count.** The audit already runs two row counts. A scalar argument that differs between them, at one line and operator, marks the result.
+  Sizes and dimensions are not compared, but indices, slice starts, shifts and diagonals are. In `torch.tensor(x.shape)`, only the count's element is marked.
 - **The index.** A tensor that derives from neither the batch nor a random draw has real values in the audit. It is marked if its rows differ when it meets data or weights.
   As an index into a tensor with rows, the earlier rule applies.
 - **The reshape.** Each storage has the distance in bytes between two rows, so views need no tracking. A view is marked if no dimension steps through the rows at that distance,
@@ -153,6 +154,9 @@ exemption, so a running job whose example batch reaches such a layer continues. 
 The models have three stages: an MLP of width 64 (30 ms a step), transformer layers of width 64 (128 ms) and 256 (925 ms), and a loop over a `GRUCell` (286 ms).
 The numbers are medians of 12 to 40 alternating steps on one core. A process registers the kernels once, in 0.08 s.
 Products in 16-bit, complex or sparse form therefore stay unchecked outside the example batch. A native kernel could read their dtype at no measurable cost, and was not tried.
+
+A step also halts if it only logs such a result, although 0.5.0 trained that job correctly. A logged value has reached Python, where it can select a branch. A repetition with
+substitute results would miss a comparison that only another CPU's last bit reverses, and sharded steps cannot be repeated. The halt loses no step, so it stays.
 
 ## What an independent test found
 

@@ -1,5 +1,8 @@
 """A step halts at an unportable operator that the example batch did not reach."""
 
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 import torch
@@ -19,6 +22,26 @@ def solve_with_fallback(matrix):
         return matrix
 
 
+class Square(torch.autograd.Function):
+    generate_vmap_rule = True
+
+    @staticmethod
+    def forward(values):
+        return values * values
+
+    @staticmethod
+    def setup_context(context, inputs, output):
+        context.save_for_backward(*inputs)
+
+    @staticmethod
+    def backward(context, gradient):
+        return 2 * gradient * context.saved_tensors[0]
+
+
+PORTABLE_FUNCTIONS = {
+    "portable": lambda matrix: matrix @ torch.linalg.qr(matrix.detach()).R * torch.hann_window(WIDTH),
+    "higher_order": lambda matrix: torch.vmap(Square.apply)(matrix),
+}
 UNPORTABLE_FUNCTIONS = {
     "_linalg_svd": torch.linalg.svdvals,
     "_linalg_solve_ex": solve_with_fallback,
@@ -28,11 +51,7 @@ UNPORTABLE_PRODUCTS = {
     "mm on torch.bfloat16": lambda matrix: (matrix.bfloat16() @ matrix.bfloat16()).float(),
     "mm on torch.sparse_coo": lambda matrix: torch.mm(torch.eye(WIDTH).to_sparse(), matrix),
 }
-FUNCTIONS = (
-    UNPORTABLE_FUNCTIONS
-    | UNPORTABLE_PRODUCTS
-    | {"portable": lambda matrix: matrix @ torch.linalg.qr(matrix.detach()).R * torch.hann_window(WIDTH)}
-)
+FUNCTIONS = UNPORTABLE_FUNCTIONS | UNPORTABLE_PRODUCTS | PORTABLE_FUNCTIONS
 
 
 class RareLoss(Composed):
@@ -97,12 +116,27 @@ def test_later_update_halts():
         pipeline.run_step(create_batch(4))
 
 
-def test_portable_branch_keeps_its_bits():
-    checked, replaying = (start_pipeline(create_job(RareLoss, name="portable")) for _ in range(2))
+@pytest.mark.parametrize("name", PORTABLE_FUNCTIONS)
+def test_portable_branch_keeps_its_bits(name):
+    checked, replaying = (start_pipeline(create_job(RareLoss, name=name)) for _ in range(2))
     for executor in replaying.executors:
         executor.is_replaying = True
     assert checked.run_step(create_rare_batch()) == replaying.run_step(create_rare_batch())
     assert checked.results == replaying.results
+
+
+def test_kernel_without_a_schema_is_ignored():
+    """A process registers the guard's kernels once, so this needs a new one."""
+    program = """
+import torch
+from livestage.compute.numerics.operator_guard import record_unportable_operators
+library = torch.library.Library("absent_extension", "IMPL")
+library.impl("kernel", torch.clone, "CPU")
+with record_unportable_operators(names := set()):
+    torch.linalg.svdvals(torch.eye(2))
+assert names == {"_linalg_svd"}, names
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)
 
 
 @pytest.mark.parametrize("is_replaying", [False, True])

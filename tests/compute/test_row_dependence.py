@@ -36,12 +36,24 @@ def add_flat_positions(layer, values):
     return (values.flatten(0, 1) + layer.table(positions)).view_as(values)
 
 
+def copy_row_count(layer, values):
+    sizes = torch.tensor(values.shape)
+    sizes[1] = sizes[0]
+    return values / sizes[1]
+
+
 DEPENDENT_FUNCTIONS = {
     "count": lambda layer, x: x / len(x),
     "count_root": lambda layer, x: x * math.sqrt(x.numel()) / 20,
     "count_tensor": lambda layer, x: x / torch.tensor(x.shape[0]),
     "count_option": lambda layer, x: functional.leaky_relu(x, 1 / len(x)),
     "count_fill": lambda layer, x: x + x.new_full(x.shape, 1 / len(x)),
+    "count_in_shape_tensor": lambda layer, x: x / torch.tensor(x.shape)[:2].prod(),
+    "count_copied_in_shape_tensor": copy_row_count,
+    "count_as_index": lambda layer, x: x + layer.table.weight[len(x)],
+    "count_as_offset": lambda layer, x: x + layer.encoding[len(x) : len(x) + x.shape[1]],
+    "count_as_shift": lambda layer, x: x.roll(len(x), 2),
+    "count_as_diagonal": lambda layer, x: x.tril(len(x) - 4),
     "index": lambda layer, x: x + torch.arange(len(x))[:, None, None] / 9,
     "index_list": lambda layer, x: x + torch.tensor([row % 3 for row in range(len(x))])[:, None, None],
     "index_array": lambda layer, x: x + torch.from_numpy(np.linspace(0, 1, len(x), dtype="f"))[:, None, None],
@@ -60,6 +72,8 @@ BRANCHING_FUNCTIONS = {
 }
 INDEPENDENT_FUNCTIONS = {
     "row_size": lambda layer, x: x / (x.numel() // len(x)),
+    "shape_tensor": lambda layer, x: x / torch.tensor(x.shape)[1:].prod() * torch.tensor(x.shape)[-1],
+    "offset_in_rows": lambda layer, x: x + torch.ones(2 * len(x), 1, 1)[len(x) :],
     "unused_count": lambda layer, x: (x.detach() / len(x), x)[1],
     "expanded": lambda layer, x: x + layer.table.weight[:1].expand(len(x), 1, -1),
     "repeated": lambda layer, x: x + layer.table(torch.arange(x.shape[1]).repeat(len(x), 1)),
@@ -146,6 +160,12 @@ def test_job_of_an_earlier_release_continues_with_its_layers_in_microbatches(nam
     pipeline = LocalPipeline(job := create_job(Model, name=name))
     pipeline.executors[0].check_rows = ShapeAudit(job).check_rows
     assert all(pipeline.run_step(create_batch(length)).is_finite for length in (4, 7))
+
+
+def test_index_from_a_random_tensor_is_no_row_count(monkeypatch):
+    monkeypatch.setitem(FUNCTIONS, "drawn", lambda layer, x: x + layer.encoding[torch.randint(64, ())])
+    rows = {name: torch.tensor(item[:4]) for name, item in create_batch().items()}
+    assert ShapeAudit(create_job(Model, name="drawn")).check_rows(rows)
 
 
 class MeanLayer(nn.Module):

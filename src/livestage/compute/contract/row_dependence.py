@@ -13,11 +13,13 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 import torch
+from torch.utils._pytree import tree_leaves
 
 from livestage.compute.contract.errors import describe_frame
 
 ScalarsBySite = Mapping[object, Set[str]]
 _MAX_SCALAR_TENSOR_SIZE = 16
+_OFFSET_ARGUMENTS = ("index", "start", "shifts", "diagonal")
 
 
 class OperatorCall(NamedTuple):
@@ -35,6 +37,15 @@ class OperatorCall(NamedTuple):
 class _Finding(NamedTuple):
     description: str
     is_row_count: bool = False
+    elements: frozenset[int] | None = None
+    """The affected offsets in the storage, if not all. `torch.tensor(x.shape)` has other sizes too."""
+
+    def affects_tensor(self, tensor: torch.Tensor) -> bool:
+        if self.elements is None:
+            return True
+        offsets = torch.arange(tensor.untyped_storage().nbytes())
+        offsets = offsets.as_strided(tensor.shape, tensor.stride(), tensor.storage_offset())
+        return not self.elements.isdisjoint(offsets.flatten().tolist())
 
 
 def list_row_dimensions(tensor: torch.Tensor, row_count: int) -> list[int]:
@@ -42,12 +53,13 @@ def list_row_dimensions(tensor: torch.Tensor, row_count: int) -> list[int]:
 
 
 @functools.cache
-def _list_scalar_arguments(operator: Any) -> list[tuple[int, str]]:
+def _list_scalar_arguments(operator: Any) -> list[tuple[int, str, Any]]:
     """Omit sizes and dimensions. The `end` of `arange` is a size too."""
     return [
-        (index, argument.name)
+        (index, argument.name, argument.default_value)
         for index, argument in enumerate(operator._schema.arguments)
-        if "int" not in str(argument.type).lower() and argument.name != "end"
+        if argument.name in _OFFSET_ARGUMENTS
+        or ("int" not in str(argument.type).lower() and argument.name != "end")
     ]
 
 
@@ -55,10 +67,10 @@ def _list_scalars(call: OperatorCall) -> set[str]:
     if call.name == "lift_fresh" and call.outputs and call.outputs[0].numel() <= _MAX_SCALAR_TENSOR_SIZE:
         return set(map(repr, call.outputs[0].flatten().tolist()))  # `torch.tensor(len(x))`
     values = (
-        call.arguments[index] if index < len(call.arguments) else call.options.get(name)
-        for index, name in _list_scalar_arguments(call.operator)
+        call.arguments[index] if index < len(call.arguments) else call.options.get(name, default)
+        for index, name, default in _list_scalar_arguments(call.operator)
     )
-    return {repr(value) for value in values if type(value) in (int, float, complex)}
+    return {repr(value) for value in tree_leaves(list(values)) if type(value) in (int, float, complex)}
 
 
 class RowDependence:
@@ -75,6 +87,8 @@ class RowDependence:
         Indices and reshapes are followed only if `row_count` is a prime that divides no other dimension.
         """
         self.scalars: dict[object, set[str]] = defaultdict(set)
+        self._tensor_scalars: set[str] = set()
+        """Values of tensors that PyTorch has converted to arguments, such as a random index."""
         self._row_count, self._is_placeholder = row_count, is_placeholder
         self._expected_scalars, self._has_unique_row_count = expected_scalars, has_unique_row_count
         self._findings: weakref.WeakKeyDictionary[torch.UntypedStorage, _Finding] = (
@@ -94,7 +108,7 @@ class RowDependence:
         """A microbatch's loss may be divided by its row count."""
         findings = []
         for tensor in outputs:
-            if finding := self._findings.get(tensor.untyped_storage()):
+            if finding := self._get_finding(tensor):
                 if not (may_be_loss and finding.is_row_count) or list_row_dimensions(tensor, self._row_count):
                     findings.append(finding.description)
             elif self._has_unique_row_count and (cause := self._find_cause(tensor, reads_values=True)):
@@ -106,22 +120,39 @@ class RowDependence:
         if self._has_unique_row_count:
             finding = self._follow_rows(call) or finding
         if self._findings:
-            inherited = filter(None, (self._findings.get(item.untyped_storage()) for item in call.inputs))
-            finding = next(inherited, finding)
+            finding = next(filter(None, map(self._get_finding, call.inputs)), finding)
         if finding is not None:
-            for tensor in call.outputs:
-                self._findings.setdefault(tensor.untyped_storage(), finding)
+            for storage in (tensor.untyped_storage() for tensor in call.outputs):
+                marked = self._findings.setdefault(storage, finding)
+                if marked.elements is not None and not call.operator.is_view:
+                    self._findings[storage] = finding
+
+    def _get_finding(self, tensor: torch.Tensor) -> _Finding | None:
+        finding = self._findings.get(tensor.untyped_storage())
+        return finding._replace(elements=None) if finding and finding.affects_tensor(tensor) else None
 
     def _compare_scalars(self, call: OperatorCall) -> _Finding | None:
+        if call.name == "_local_scalar_dense" and call.inputs:
+            self._tensor_scalars.add(repr(call.inputs[0].item()))
         if call.frame is None or not (scalars := _list_scalars(call)):
             return None
         site = call.frame.f_code, call.frame.f_lineno, call.operator
         self.scalars[site] |= scalars
-        if scalars <= self._expected_scalars.get(site, scalars):
+        changed = scalars - self._expected_scalars.get(site, scalars) - self._tensor_scalars
+        if not changed:
             return None
-        if call.name == "lift_fresh" and list_row_dimensions(call.outputs[0], self._row_count):
-            return None  # It may be a list of row indices.
-        return _Finding(f"{call.name} in {describe_frame(call.frame)} depends on the number of rows", True)
+        description = f"{call.name} in {describe_frame(call.frame)} depends on the number of rows"
+        if call.name == "lift_fresh":
+            if list_row_dimensions(call.outputs[0], self._row_count):
+                return None  # It may be a list of row indices.
+            values = map(repr, call.outputs[0].flatten().tolist())
+            elements = frozenset(index for index, value in enumerate(values) if value in changed)
+            return _Finding(description, True, elements if call.outputs[0].is_contiguous() else None)
+        if call.name in ("select", "slice"):
+            source, dimension = call.arguments[:2]
+            if dimension % source.ndim in list_row_dimensions(source, self._row_count):
+                return None  # `RowAudit` decides whether that combines rows.
+        return _Finding(description, True)
 
     def _follow_rows(self, call: OperatorCall) -> _Finding | None:
         if call.operator.is_view and call.inputs and call.outputs:

@@ -54,6 +54,10 @@ def _register_kernels() -> dict[str, Any]:
     """Return the libraries by namespace. Their kernels last as long as they do."""
     libraries: dict[str, Any] = {"_": torch.library.Library("_", "IMPL")}  # type: ignore[no-untyped-call]
     libraries["_"].fallback(torch.library.fallthrough_kernel, _KEY_NAME)
+    # Higher-order operators dispatch in Python, without that fallback. The list applies to later imports.
+    torch._ops._HIGHER_ORDER_OP_DEFAULT_FALLTHROUGH_DISPATCH_KEYS.append(_KEY)
+    for higher_order_operator in torch._ops._higher_order_ops.values():
+        higher_order_operator.fallthrough(_KEY)  # type: ignore[no-untyped-call]
     for full_name in torch._C._dispatch_get_all_op_names():
         namespace, _, rest = full_name.partition("::")
         name, _, overload = rest.partition(".")
@@ -61,8 +65,9 @@ def _register_kernels() -> dict[str, Any]:
             continue
         if torch._C._dispatch_has_kernel_for_dispatch_key(full_name, "CompositeImplicitAutograd"):
             continue
-        operator = getattr(getattr(getattr(torch.ops, namespace), name), overload or "default")
-        if not is_unportable_operator(operator):
+        # A library can register a kernel for an operator whose schema is in an absent extension.
+        operator = getattr(getattr(getattr(torch.ops, namespace), name, None), overload or "default", None)
+        if operator is None or not is_unportable_operator(operator):
             continue
         if namespace not in libraries:
             libraries[namespace] = torch.library.Library(namespace, "IMPL")  # type: ignore[no-untyped-call]
