@@ -131,7 +131,8 @@ Three limits were decided on that ground:
 | Follow three marks in the audit's pass | Chosen |
 
 - **The count.** The audit already runs two row counts. A scalar argument that differs between them, at one line and operator, marks the result.
-  Sizes and dimensions are not compared, but indices, slice starts, shifts and diagonals are. In `torch.tensor(x.shape)`, only the count's element is marked.
+  That includes indices, slice starts, shifts, diagonals, and the size of a slice, `topk` or pooling whose result has rows, until a tensor's values may have determined a size.
+  Comparing every operator's sizes refused a vector quantizer, since `cdist` changes its algorithm above 25 rows. In `torch.tensor(x.shape)`, only the count's element is marked.
 - **The index.** A tensor that derives from neither the batch nor a random draw has real values in the audit. It is marked if its rows differ when it meets data or weights.
   As an index into a tensor with rows, the earlier rule applies.
 - **The reshape.** Each storage has the distance in bytes between two rows, so views need no tracking. A view is marked if no dimension steps through the rows at that distance,

@@ -54,6 +54,8 @@ DEPENDENT_FUNCTIONS = {
     "count_as_offset": lambda layer, x: x + layer.encoding[len(x) : len(x) + x.shape[1]],
     "count_as_shift": lambda layer, x: x.roll(len(x), 2),
     "count_as_diagonal": lambda layer, x: x.tril(len(x) - 4),
+    "count_as_length": lambda layer, x: x + x[..., : 1 + len(x) // 4].mean(2, True),
+    "count_as_rank": lambda layer, x: x + x.topk(min(len(x), 5)).values.mean(2, True),
     "index": lambda layer, x: x + torch.arange(len(x))[:, None, None] / 9,
     "index_list": lambda layer, x: x + torch.tensor([row % 3 for row in range(len(x))])[:, None, None],
     "index_array": lambda layer, x: x + torch.from_numpy(np.linspace(0, 1, len(x), dtype="f"))[:, None, None],
@@ -74,6 +76,7 @@ INDEPENDENT_FUNCTIONS = {
     "row_size": lambda layer, x: x / (x.numel() // len(x)),
     "shape_tensor": lambda layer, x: x / torch.tensor(x.shape)[1:].prod() * torch.tensor(x.shape)[-1],
     "offset_in_rows": lambda layer, x: x + torch.ones(2 * len(x), 1, 1)[len(x) :],
+    "distances": lambda layer, x: x + torch.cdist(x.flatten(0, 1), layer.encoding[:WIDTH]).view_as(x) / 9,
     "unused_count": lambda layer, x: (x.detach() / len(x), x)[1],
     "expanded": lambda layer, x: x + layer.table.weight[:1].expand(len(x), 1, -1),
     "repeated": lambda layer, x: x + layer.table(torch.arange(x.shape[1]).repeat(len(x), 1)),
@@ -134,6 +137,12 @@ def test_model_trains_as_unsplit(tmp_path, name):
     assert pipeline.job.microbatch_count == (4 if name in INDEPENDENT_FUNCTIONS else 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sizes are compared only in results with rows")
+def test_count_as_length_of_weights_gets_one_microbatch(monkeypatch):
+    monkeypatch.setitem(FUNCTIONS, "prefix", lambda layer, x: x + layer.encoding[: len(x) // 2].mean(0))
+    assert build_manifest(create_job(Model, name="prefix")).microbatch_count == 1
+
+
 @pytest.mark.parametrize("name", ["count", "index_buffer", "reshape_back", *STOCK_LAYERS])
 def test_branch_on_a_new_shape_halts(name):
     pipeline = start_pipeline(create_job(Model, name=name, min_length=9))
@@ -162,8 +171,16 @@ def test_job_of_an_earlier_release_continues_with_its_layers_in_microbatches(nam
     assert all(pipeline.run_step(create_batch(length)).is_finite for length in (4, 7))
 
 
-def test_index_from_a_random_tensor_is_no_row_count(monkeypatch):
-    monkeypatch.setitem(FUNCTIONS, "drawn", lambda layer, x: x + layer.encoding[torch.randint(64, ())])
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda layer, x: x + layer.encoding[torch.randint(64, ())],
+        lambda layer, x: x + (x @ layer.encoding[torch.rand(64) > 0.5].T).sum(2, True),
+    ],
+    ids=["index", "size"],
+)
+def test_random_value_is_no_row_count(monkeypatch, function):
+    monkeypatch.setitem(FUNCTIONS, "drawn", function)
     rows = {name: torch.tensor(item[:4]) for name, item in create_batch().items()}
     assert ShapeAudit(create_job(Model, name="drawn")).check_rows(rows)
 

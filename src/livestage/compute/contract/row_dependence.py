@@ -73,6 +73,14 @@ def _list_scalars(call: OperatorCall) -> set[str]:
     return {repr(value) for value in tree_leaves(list(values)) if type(value) in (int, float, complex)}
 
 
+def _can_determine_sizes(call: OperatorCall) -> bool:
+    """Return whether later sizes may follow from a tensor's values, as those of a random crop do."""
+    has_mask = any(item.dtype is torch.bool for item in call.inputs)
+    if call.name == "_local_scalar_dense":
+        return not has_mask
+    return torch.Tag.dynamic_output_shape in call.operator.tags and (has_mask or call.name != "index")
+
+
 class RowDependence:
     def __init__(
         self,
@@ -89,6 +97,7 @@ class RowDependence:
         self.scalars: dict[object, set[str]] = defaultdict(set)
         self._tensor_scalars: set[str] = set()
         """Values of tensors that PyTorch has converted to arguments, such as a random index."""
+        self._has_dynamic_sizes = False
         self._row_count, self._is_placeholder = row_count, is_placeholder
         self._expected_scalars, self._has_unique_row_count = expected_scalars, has_unique_row_count
         self._findings: weakref.WeakKeyDictionary[torch.UntypedStorage, _Finding] = (
@@ -116,7 +125,8 @@ class RowDependence:
         return findings
 
     def record_call(self, call: OperatorCall) -> None:
-        finding = self._compare_scalars(call)
+        finding = self._compare_sizes(call)
+        finding = self._compare_scalars(call) or finding
         if self._has_unique_row_count:
             finding = self._follow_rows(call) or finding
         if self._findings:
@@ -130,6 +140,24 @@ class RowDependence:
     def _get_finding(self, tensor: torch.Tensor) -> _Finding | None:
         finding = self._findings.get(tensor.untyped_storage())
         return finding._replace(elements=None) if finding and finding.affects_tensor(tensor) else None
+
+    def _compare_sizes(self, call: OperatorCall) -> _Finding | None:
+        """Find a selection whose size changes with the number of rows, such as `topk(len(x) // 2)`.
+
+        Other sizes may change, because a function such as `cdist` selects its algorithm by that number.
+        """
+        self._has_dynamic_sizes |= _can_determine_sizes(call)
+        is_selection = call.name in ("slice", "topk", "unfold") or "pool" in call.name
+        if call.frame is None or not call.outputs or not is_selection:
+            return None
+        site, output = (call.frame.f_code, call.frame.f_lineno, call.name), call.outputs[0]
+        self.scalars[site].update(map(repr, output.shape))
+        if self._has_dynamic_sizes or not list_row_dimensions(output, self._row_count):
+            return None
+        sizes = {repr(size) for size in output.shape if size % self._row_count}
+        if sizes <= self._expected_scalars.get(site, sizes):
+            return None
+        return _create_finding(call, "has a size that depends on the number of rows")
 
     def _compare_scalars(self, call: OperatorCall) -> _Finding | None:
         if call.name == "_local_scalar_dense" and call.inputs:
