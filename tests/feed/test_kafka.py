@@ -353,3 +353,22 @@ def test_series_may_span_partitions(broker):
         broker.send_records([{"time": 1_700_000_000 + 300 * i, "load": i % 7} for i in indices], partition)
     (series,) = load_series(parse_location(broker.url))
     assert (series.name, series.values.tolist()) == ("traffic/load", [index % 7 for index in range(100)])
+
+
+def test_partition_without_a_leader_withholds_no_other(broker, tmp_path, monkeypatch):
+    class Consumer(kafka.kafka.Consumer):
+        def list_topics(self, *arguments, **options):
+            metadata = super().list_topics(*arguments, **options)
+            metadata.topics["traffic"].partitions[0].leader = -1
+            return metadata
+
+    broker.send_rows(0, 4)
+    feed_url(broker.url, cluster := FakeCluster(), tmp_path)
+    broker.send_rows(8, 12)
+    broker.send_rows(4, 8, partition=1)
+    with monkeypatch.context() as patch, pytest.raises(InvalidInputError, match="partition 0 has no leader"):
+        patch.setattr(kafka.kafka, "Consumer", Consumer)
+        feed_url(broker.url, cluster, tmp_path)
+    assert cluster.list_values() == list(range(1000, 1008))
+    feed_url(broker.url, cluster, tmp_path)
+    assert cluster.list_values() == list(range(1000, 1012))

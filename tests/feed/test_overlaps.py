@@ -1,5 +1,6 @@
 """A new file starts within the rows of a fed one."""
 
+import contextlib
 import random
 
 import pytest
@@ -80,3 +81,12 @@ def test_only_the_latest_digests_are_retained(trial, monkeypatch):
     trial.write_rows("recent.csv", 45, 50)
     with pytest.raises(SourceChangedError, match=r"recent\.csv starts with 5 rows"):
         trial.run_feed()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one equal row can be a coincidence")
+def test_overlap_of_one_row_is_not_fed_again(trial):
+    trial.write_rows("monday.csv", 0, 5)
+    trial.write_rows("tuesday.csv", 4, 9)
+    with contextlib.suppress(SourceChangedError):
+        trial.run_feed()
+    assert trial.list_indices().count(4) == 1

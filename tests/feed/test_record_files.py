@@ -300,3 +300,15 @@ def test_files_whose_first_texts_share_their_first_lines_are_both_fed(trial):
         )
         trial.run_feed()
     assert trial.list_indices() == list(range(4))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an id column replaces the file in the key")
+def test_late_id_field_does_not_split_the_series_without_it(trial):
+    def append_lines(indices, **fields):
+        records = ({"time": 1_700_000_000 + 300 * i, "value": i % 7 + 0.5, **fields} for i in indices)
+        append_text(trial.spool / "a.jsonl", "".join(json.dumps(record) + "\n" for record in records))
+        return feed_source(trial.spool, trial.cluster, trial.state_path.parent, job=JOB)[0]
+
+    append_lines(range(50))
+    append_lines(range(50, 60), host="x")
+    assert len(append_lines(range(60, 70)).dataset.index.encoded_keys) == 2

@@ -65,6 +65,8 @@ class KafkaReader:
         self._lags: dict[str, int] = {}
         self._verified_partitions: set[str] = set()
         """This reader has compared their last record, and fetches it again only with a further one."""
+        self._offline_partitions: list[str] = []
+        """Those that had no leader in the last `_find_ranges`."""
         self._client_error = ""
         stated = load_settings()
         self._secrets = [
@@ -122,16 +124,24 @@ class KafkaReader:
                         yield RecordBlock(key, entries, next_offset=next_offsets[key])
                 deadline = time.monotonic() + REQUEST_TIMEOUT_S
             self._consumer.unassign()
+            if self._offline_partitions:
+                raise kafka.KafkaException(f"partition {self._offline_partitions[0]} has no leader")
 
     def _find_ranges(self, positions: Mapping[str, Position]) -> tuple[dict[str, int], dict[str, int]]:
-        """Return the first offset of each partition, and its end."""
+        """Return the first offset of each partition, and its end.
+
+        One without a leader is omitted, except in the first pass, which gives each partition its position.
+        """
         topic = self._consumer.list_topics(self._topic, timeout=REQUEST_TIMEOUT_S).topics[self._topic]
         if topic.error:
             raise kafka.KafkaException(topic.error)
         if missing := positions.keys() - set(map(str, topic.partitions)):
             raise SourceChangedError(f"{self.name} lacks partition {min(missing)}, from which rows were fed")
-        firsts, ends = {}, {}
+        firsts, ends, self._offline_partitions = {}, {}, []
         for key in map(str, sorted(topic.partitions)):
+            if positions and topic.partitions[int(key)].leader < 0:
+                self._offline_partitions.append(key)
+                continue
             partition, offset = (
                 kafka.TopicPartition(self._topic, int(key)),
                 positions.get(key, Position()).offset,
