@@ -927,3 +927,19 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A validation ran new code or options on weights that they had not trained](bugs/validation-runs-new-code-on-old-weights.md)
 - [A backup without a current snapshot was reported as verified](bugs/verified-backup-without-snapshot.md)
 - [A successor from a weights-only export repeated all rows without the feed's state](bugs/weights-successor-without-feed-state.md)
+- [A value above 1e100 stopped the forecaster's feed despite "skip"](bugs/huge-value-blocks-source.md)
+- [A short silence locked out a node that awaited its reissued files](bugs/link-drop-revokes-reissued-key.md)
+- [Nine outliers, two bursts or two outages still set the forecast](bugs/many-outliers-set-the-forecast.md)
+- [A fleet on one machine with a DNS name never committed](bugs/named-host-counts-twice.md)
+- [With experts, a new series changed the forecasts of the others](bugs/new-series-changed-the-experts-of-others.md)
+- [A nightly idle period was removed as an outage](bugs/nightly-idle-period-was-removed-as-an-outage.md)
+- [One Kafka partition without a leader blocked the others](bugs/offline-partition-blocks-topic.md)
+- [The operator guard halted steps that had no unportable operator](bugs/operator-guard-halts-portable-steps.md)
+- [An update changed the rate of a scheduler that reads the optimizer's state](bugs/recomputed-schedule-misses-optimizer-state.md)
+- [A restore dropped a coordinator that was added after the backup](bugs/restore-drops-later-coordinator.md)
+- [A backup could not be restored on other coordinator hosts](bugs/restore-needs-the-same-hosts.md)
+- [The audit missed a row count in an index, and reported an unused one](bugs/row-count-as-index-or-in-shape-tensor.md)
+- [Files with one unterminated row were never fed](bugs/single-unterminated-row-never-fed.md)
+- [A stray quote still lost the rows after it](bugs/stray-quote-skips-enclosed-rows.md)
+- [`validate` and a second producer permuted the model's columns](bugs/validation-ignores-column-order.md)
+- [A joined worker that missed the end of a renewal never returned](bugs/worker-misses-end-of-renewal.md)

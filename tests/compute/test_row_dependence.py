@@ -15,7 +15,7 @@ from livestage.compute.manifest import build_manifest
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.composed import assert_equals_unsplit, create_job, start_pipeline
 from tests.compute.pipeline import LocalPipeline
-from tests.compute.test_row_rule import WIDTH, FunctionModel, create_batch
+from tests.compute.row_models import WIDTH, SequenceModel, create_batch
 
 
 def fill_steps(layer, values):
@@ -114,7 +114,7 @@ class Layer(nn.Module):
         return FUNCTIONS[self.name](self, hidden) if self.name in FUNCTIONS else self.stock(hidden.mT).mT
 
 
-class Model(FunctionModel):
+class Model(SequenceModel):
     source_modules = (__name__,)
 
     def build_unsplit(self):

@@ -14,22 +14,13 @@ from torch.nn import functional
 from livestage.compute.check.shape_audit import ShapeAudit
 from livestage.compute.executor_factory import create_stage_executor
 from livestage.compute.manifest import build_manifest
-from livestage.compute.model import PipelineModel, split_sequential
 from livestage.protocol.errors import InvalidInputError
 from tests.compute.composed import assert_equals_unsplit, create_job, start_pipeline
 from tests.compute.pipeline import LocalPipeline
+from tests.compute.row_models import EXAMPLE_LENGTH, ROW_COUNT, WIDTH, SequenceModel, create_batch
 
-WIDTH, EXAMPLE_LENGTH, ROW_COUNT = 8, 6, 16
 LINE = r"\(test_row_rule\.py:\d+\)"
 GLOBAL_GENERATOR = np.random.default_rng(0)
-
-
-def create_batch(length=EXAMPLE_LENGTH, is_masked=False):
-    generator = np.random.default_rng(length)
-    mask = np.arange(length) < (
-        1 + np.arange(ROW_COUNT)[:, None] // 3 if is_masked else np.full((ROW_COUNT, 1), length)
-    )
-    return {"values": generator.standard_normal((ROW_COUNT, length, WIDTH), np.float32), "mask": mask}
 
 
 def attend_by_heads(layer, values):
@@ -150,34 +141,15 @@ class FunctionLayer(nn.Module):
         return hidden + FUNCTIONS[self.name](self, hidden) if values.shape[1] >= self.min_length else hidden
 
 
-class FunctionModel(PipelineModel):
+class FunctionModel(SequenceModel):
     """The function runs in the middle stage, for sequences of at least `min_length`."""
 
     source_modules = (__name__,)
-    variable_dimensions = {"values": [1], "mask": [1]}  # noqa: RUF012
-
-    def __init__(self, name="log", min_length=0):
-        self.name, self.min_length = name, min_length
 
     def build_unsplit(self):
         return nn.Sequential(
             nn.Linear(WIDTH, WIDTH), FunctionLayer(self.name, self.min_length), nn.Linear(WIDTH, 1)
         )
-
-    def build_stage(self, stage, stage_count):
-        return split_sequential(self.build_unsplit(), stage, stage_count)
-
-    def create_example_batch(self):
-        return create_batch()
-
-    def get_inputs(self, batch):
-        return batch["values"]
-
-    def compute_loss(self, output, batch):
-        return (output[..., 0] - batch["values"].sum(2))[batch["mask"]].square().mean()
-
-    def create_optimizer(self, module):
-        return torch.optim.SGD(module.parameters(), lr=0.003)
 
 
 @pytest.mark.parametrize("name", INDEPENDENT_FUNCTIONS)

@@ -249,6 +249,21 @@ def test_bits_are_independent_of_instruction_set_and_threads(precision):
     assert len(results) > 1 and results == [results[0]] * len(results)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only two shard executors are prepared")
+def test_second_shard_of_two_open_steps_waits_for_no_build(monkeypatch):
+    pipeline, batch, builds = LocalPipeline(create_delayed_job()), create_batch(0), []
+    (executor := pipeline.executors[0]).prepare()
+    build_executor = executor._build_shard_executor
+    monkeypatch.setattr(
+        executor, "_build_shard_executor", lambda job: builds.append(job) or build_executor(job)
+    )
+    for step in (1, 2):
+        executor.begin_step(replace(pipeline.create_spec(batch), step=step), b"")
+        for shard in range(2):
+            executor.begin_shard(shard, encode_batch(batch))
+    assert not builds
+
+
 def test_failure_in_newer_step_leaves_older_step_intact():
     job = replace(create_delayed_job("int8", bits=2), stage_count=1)
     serial, pipeline = LocalPipeline(job), LocalPipeline(job)

@@ -212,6 +212,13 @@ def test_last_outlier_after_a_surge_of_its_size_is_a_gap():
     assert mark_outliers(values[None], False, [(create_series(values), 336)])[0, -1]
 
 
+@pytest.mark.xfail(strict=True, reason="0 is within twice the usual range")
+def test_last_value_of_zero_is_a_gap_without_log_scale():
+    values = create_traffic(336)
+    values[-1] = 0
+    assert mark_outliers(values[None], False, [(create_series(values), 336)])[0, -1]
+
+
 def test_two_outages_are_gaps_with_log_scale():
     values = create_traffic(336, 1e9)
     values[200:230] = values[300:324] = 0
