@@ -13,7 +13,8 @@ from tests.simulation.node import Node
 from tests.simulation.operations import Operations
 from tests.simulation.profiles import AUTO_LAYOUT_OFFSETS, DELAY_SEED_OFFSET, FIRST_SHARDED_SEED, run_seed
 from tests.simulation.reference_fleet import CallDurations, ReferenceFleet, create_reference_simulation
-from tests.simulation.simulation import DRAIN_NOTICE_S, RESUME_LIMIT_S, Simulation
+from tests.simulation.settings import Settings
+from tests.simulation.simulation import DRAIN_NOTICE_S, RESUME_LIMIT_S, Simulation, create_simulation
 from tests.support.simulated_faults import cut_links
 from tests.support.simulation_state import commit_steps, list_spares
 
@@ -181,6 +182,54 @@ def test_holder_that_is_repeatedly_silent_is_replaced(down_s: float, up_s: float
             node.process.resume()
             simulation.scheduler.run_for(up_s)
         assert simulation.scheduler.coverage["learner_added"] <= 4 + 2
+
+
+def create_small_settings(holder_count: int, spare_count: int) -> Settings:
+    return Settings(
+        server_count=2 * holder_count + spare_count,
+        coordinator_count=1,
+        holders_per_stage=holder_count,
+        step_period_s=PERIOD_S,
+    )
+
+
+def interrupt_server(node: Node, is_starvation: bool) -> None:
+    """The leader notices an outage of this length, but demotes nobody for it."""
+    if is_starvation:
+        node.scheduler.call_later(2, start_starvation(node))
+    else:
+        node.process.pause()
+        node.scheduler.call_later(2, node.process.resume)
+
+
+@pytest.mark.parametrize("is_starvation", [False, True])
+@pytest.mark.parametrize(("holder_count", "spare_count"), [(3, 0), (5, 0), (2, 1)])
+def test_stage_with_unstable_holders_delays_no_recovery_of_another(
+    holder_count: int, spare_count: int, is_starvation: bool
+) -> None:
+    with create_simulation(settings=create_small_settings(holder_count, spare_count)) as simulation:
+        cluster = simulation.cluster
+        simulation.warm_up()
+        for _ in range(4):
+            for node in cluster.get_holders(1) + list_spares(simulation):
+                interrupt_server(node, is_starvation)
+                simulation.scheduler.run_for(3)
+        for node in cluster.get_holders(0)[1:]:
+            cluster.kill_node(node)
+        simulation.require_progress("crash")
+
+
+@pytest.mark.parametrize(("holder_count", "spare_count"), [(2, 2), (3, 2)])
+def test_bursts_of_load_on_all_servers_cause_no_lasting_copies(holder_count: int, spare_count: int) -> None:
+    with create_simulation(settings=create_small_settings(holder_count, spare_count)) as simulation:
+        simulation.warm_up()
+        copy_counts = []
+        for _ in range(6):
+            for node in simulation.cluster.workers:
+                interrupt_server(node, is_starvation=True)
+                simulation.scheduler.run_for(3)
+            copy_counts.append(simulation.scheduler.coverage["copy_started"])
+        assert copy_counts[-1] == copy_counts[2]
 
 
 def test_unstable_servers_do_not_replace_each_other() -> None:

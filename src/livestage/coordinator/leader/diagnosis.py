@@ -41,7 +41,7 @@ def get_activity(worker: WorkerState) -> Activity:
 
 
 class _Outages(NamedTuple):
-    """A member's outages, each within `TIMEOUTS.absence_s` of the previous one."""
+    """A worker's outages, each within `TIMEOUTS.absence_s` of the previous one."""
 
     is_repeated: bool
     end_time: float
@@ -62,6 +62,8 @@ class Diagnosis:
         self._fleet = fleet
         self._available_roles: dict[str, Role] = {}
         """Of the members that were live, and not excluded, at the last tick."""
+        self._lasting_names: set[str] = set()
+        """Those of `excluded_names` whose starvation was lasting at the last tick."""
         self._outages: dict[str, _Outages] = {}
         self._head = state.head
 
@@ -176,9 +178,18 @@ class Diagnosis:
                 continue
             holders = self._fleet.stages[worker.member.stage or 0].holders
             if any(other.is_responsive and other is not worker for other in holders):
-                if name in self._outages and not self.is_unstable(name):
-                    self._context.environment.log_event("worker_unstable", worker=name)
-                self._outages[name] = _Outages(name in self._outages, now)
+                self._add_outage(name, now)
+        # A spare with the same load as an unstable holder would only cost a copy, and be replaced in turn.
+        old_names = self._lasting_names
+        self._lasting_names = set(filter(self.is_starvation_lasting, self.excluded_names))
+        for name in sorted(self._lasting_names - old_names):
+            if not workers[name].is_member:
+                self._add_outage(name, now)
+
+    def _add_outage(self, name: str, now: float) -> None:
+        if name in self._outages and not self.is_unstable(name):
+            self._context.environment.log_event("worker_unstable", worker=name)
+        self._outages[name] = _Outages(name in self._outages, now)
 
 
 def _filter_workers(workers: Iterable[WorkerState], *activities: Activity) -> list[WorkerState]:

@@ -58,13 +58,11 @@ def observe_learner(server: Server, report: Heartbeat, stage: int, committer: Co
 
 
 def observe_diagnosis(server: Server, diagnosis: Diagnosis, now: float) -> None:
-    """Call it after all other observations of `Server.is_effective`."""
     name = server.member.name
     if name in diagnosis.excluded_names:
         server.is_starved, server.starved_s = True, now - diagnosis.starved_times[name]
     if diagnosis.is_unstable(name):
-        server.is_unstable, server.is_reliable = server.is_effective, False
-        server.is_effective &= server.member.role not in (Role.HOLDER, Role.LEARNER)
+        server.is_unstable, server.is_reliable = True, False
 
 
 def observe_dial_failure(roster: Roster, server: Server) -> None:

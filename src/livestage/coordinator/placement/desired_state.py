@@ -65,7 +65,7 @@ class StagePlan:
         return self.free_copy_count > 0 and len(self.members) < self.target + MAX_INEFFECTIVE_HOLDERS
 
     def needs_learner(self) -> bool:
-        is_below_target = len(self.effective) + self.awaited_count < self.target
+        is_below_target = len(self.stable) + self.awaited_count < self.target
         return is_below_target or self.lacks_speed or (self.is_short and not self.awaited_count)
 
     def keeps_quorum_without(self, server: Server) -> bool:
@@ -98,6 +98,7 @@ class StagePlan:
 
     def _count_members(self) -> None:
         self.effective = [server for server in self.members if server.is_effective]
+        self.stable = [server for server in self.effective if not server.is_unstable]
         self.fast_count = sum(server.is_fast for server in self.members)
         self.hosts = Counter(server.host for server in self.effective)
         self.is_short = len(self.hosts) < QUORUM_SIZE

@@ -58,9 +58,9 @@ def list_surplus(roster: Roster) -> Iterator[Server]:
             timeout_s = TIMEOUTS.absence_s if server.has_state else TIMEOUTS.demotion_s
             if not (server.is_live or server.member.is_retiring) and server.silent_s > timeout_s:
                 yield server
-        if roster.is_step_blocked or plan.is_short:
+        if roster.is_step_blocked or count_hosts(plan.stable) < QUORUM_SIZE:
             continue
-        if len(plan.effective) >= plan.target:
+        if len(plan.stable) >= plan.target:
             learners = [server for server in plan.stage.learners if server.is_live]
             useful = (s for s in learners if plan.improves_spread(s) or (s.is_fast and plan.has_slow_surplus))
             kept_count = max(1, plan.fast_target - plan.fast_count)  # Or `lacks_speed` would add them again.
@@ -92,7 +92,7 @@ def _choose_server(
     best: Server | None = None
     best_cost: tuple[float, ...] = (math.inf,)
     for server in sorted(spares, key=lambda spare: spare.disk_stage != plan.index):
-        mismatch = (plan.lacks_speed and not server.is_fast, *plan.get_crowding(server))
+        mismatch = (server.is_unstable, plan.lacks_speed and not server.is_fast, *plan.get_crowding(server))
         if (0, 0.0, False, False, *mismatch) >= best_cost:
             continue
         owner = plan if server.disk_stage is None or roster.can_create_state else plans[server.disk_stage]
@@ -134,13 +134,8 @@ def _is_acceptable(plan: StagePlan, server: Server) -> bool:
     if len(plan.lagging) > MAX_LAGGING_LEARNERS and _get_risk(plan, server)[0]:
         return False
     if not plan.is_short:
-        is_better = server.is_reliable and (server.is_fast or len(plan.effective) < plan.target)
+        is_better = server.is_reliable and (server.is_fast or len(plan.stable) < plan.target)
         return not server.is_cooling_down if plan.has_vacancy else is_better
-    if (
-        server.is_unstable
-        and count_hosts(s for s in plan.members if s.is_effective or s.is_unstable) >= QUORUM_SIZE
-    ):
-        return False
     if server.is_cooling_down and plan.hosts and plan.stall_s > 0:
         return False
     return server.host not in plan.hosts and (server.is_dialable or count_hosts(plan.members) < QUORUM_SIZE)
@@ -166,6 +161,8 @@ def _list_offered_members(roster: Roster, donor: StagePlan, recipient: StagePlan
     )
     if recipient.is_short or (recipient.has_vacancy and len(donor.effective) >= len(recipient.members) + 2):
         offered += filter(donor.keeps_quorum_without, donor.effective)
+    elif count_hosts(recipient.stable) < QUORUM_SIZE < count_hosts(donor.stable):
+        offered += donor.stable
     elif recipient.lacks_speed and donor.fast_count > max(donor.fast_target, QUORUM_SIZE + 1):
         # One move at a time, since the donor takes a slow member in return.
         is_steady = recipient.members == recipient.stage.holders and not (
@@ -223,7 +220,12 @@ def _rank_learner(server: Server) -> tuple[object, ...]:
 def _rank_holder(roster: Roster, plan: StagePlan, server: Server) -> tuple[object, ...]:
     """The least useful comes last."""
     member, is_behind = server.member, server.version < roster.head - 1
-    defects = (not server.is_effective, not server.has_reached_neighbors, server.is_departing)
+    defects = (
+        not server.is_effective,
+        server.is_unstable,
+        not server.has_reached_neighbors,
+        server.is_departing,
+    )
     history = (not member.is_permanent, member.failure_count, member.replica_index)
     is_replaced = plan.has_slow_surplus and not server.is_fast
     return defects, is_replaced, plan.get_crowding(server), is_behind, server.is_late, history

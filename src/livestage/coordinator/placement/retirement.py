@@ -91,7 +91,8 @@ def retire_surplus(roster: Roster, servers: Iterable[Server], is_step_running: b
         elif server.member.role is Role.RELEASED:
             roster.update_member(server, None, stage=None, last_version=NO_VERSION)
         elif not is_step_running and roster.can_retire(server) and roster.request_departure(server):
-            roster.retire_member(server, "holder_retired" if server.is_effective else "holder_replaced")
+            is_replaced = server.is_unstable or not server.is_effective
+            roster.retire_member(server, "holder_replaced" if is_replaced else "holder_retired")
     for server in list(roster.servers.values()):
         if server.member.role is Role.SPARE and server.silent_s > ABSENT_SPARE_TIMEOUT_S:
             roster.remove_server(server)
