@@ -37,7 +37,9 @@ The holders at the deadline in the simulator, for two seeds, with copies of 12 s
 | Separate | 5, 1 | 15 | 1, 1 | 3, 2 | 2, 2 |
 | Separate | 4, 2 | 15 | 1, 1 | 1, 4 | 1, 4 |
 
-No case lost its stage. Four holders with 55 s fare worse than before, although two copies would fit. The cause was not traced.
+No case lost its stage. Four holders with 55 s fared worse than before, although two copies would fit. In a trace with 60 s, one of four copies ran ahead and just kept the stage, so no limit started, and the others missed the deadline.
+The limit now also starts if the best copy has under 6 s of slack and the second would miss the deadline. In 13 runs behind one uplink with 50 to 70 s, the fewest holders rose from 1 to 2, and the mean stayed at 3.6.
+Twelve runs on separate links with 15 to 18 s are unchanged. Giving the second copy half a handoff of slack too left 1 holder instead of 4 or 5 there.
 
 **Wrong guesses.** Choosing the limit anew in each tick from the learners' own estimates oscillated, since those trail a change by 3 s, and lost the stage with 30 s of notice.
 Detecting a shared link by the speedup of the copy that runs alone lost it too: the first copy starts before the others, so its earlier rate is already that of a copy alone.

@@ -171,6 +171,17 @@ def test_limit_on_copies_leaves_the_holders_that_the_links_allow(
         assert len(simulation.get_running_holders(0)) >= holder_count
 
 
+def test_copies_behind_one_uplink_keep_a_quorum_if_the_best_has_little_slack() -> None:
+    with create_simulation(settings=create_settings(4, 4, shard_count=2)) as simulation:
+        simulation.warm_up()
+        leavers = simulation.cluster.get_holders(0)
+        for node in leavers:
+            node.egress = leavers[0].egress
+        reclaim_servers(simulation, leavers, 60)
+        simulation.scheduler.run_for(60.1)
+        assert len(simulation.get_running_holders(0)) >= 2
+
+
 @pytest.mark.parametrize("round_trip_s", [0.04, 0.2, 0.6])
 def test_slow_start_of_a_copy_is_no_risk_and_delays_no_step(round_trip_s: float) -> None:
     settings = create_settings(2, 2)

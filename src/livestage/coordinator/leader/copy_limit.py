@@ -42,9 +42,12 @@ class CopyLimit:
             self._names, self.is_sufficient = [], False
         elif not self._names and measured_names and now >= self._retry_time:
             name = min(measured_names, key=lambda name: copies[name].estimate.work_s)
-            work_s = copies[name].estimate.work_s
+            work_s, *other_times_s = sorted(copies[name].estimate.work_s for name in measured_names)
             # A limit costs the other copies their deadline, so half of `handoff_s` is slack enough.
-            if work_s + handoff_s / 2 > deadlines.loss_s > work_s / len(copies) and len(copies) > 1:
+            is_late = work_s + handoff_s / 2 > deadlines.loss_s
+            if len(copies) > QUORUM_SIZE and work_s + TRIAL_S > deadlines.loss_s:
+                is_late |= min(other_times_s, default=0.0) > deadlines.loss_s  # Commits need a second copy.
+            if is_late and deadlines.loss_s > work_s / len(copies) and len(copies) > 1:
                 self._names, self._expiry_time = [name], now + TIMEOUTS.demotion_s
                 self._tick_bytes.clear()
         elif self._names:
