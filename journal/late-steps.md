@@ -15,7 +15,7 @@ So the leader blamed stage 0, and the watchdog reported a model error. Local clu
 | Starved | The worker's own measurement | Shards of all listed steps, layouts, replica order, stream sources, the watchdog, speeds |
 | `starved_stages` | Fewer than two hosts with CPU time | Nobody else is blamed, no shard gets further holders, donors leave at once, and the step is no sample of the clock |
 | `excluded_names` | A starved spare at once, a member after 1 s | Placement treats it as absent, with the same grace period. Its copy waits, and it is not promoted. It remains a stored copy and a source |
-| Unstable | Two outages less than 60 s apart: silence, exclusion or demotion | Placement counts it as ineffective, so a reliable server replaces it |
+| Unstable | Two outages less than 60 s apart: silence, exclusion or demotion | Placement replaces it by a stable server, and counts it for quorums until then. A starved spare becomes unstable too |
 | Delaying | It has its inputs, and casts no vote. One that is cut off counts only while no holder computes | `Effectiveness`, whose clock runs only for these |
 
 This replaced `Effectiveness`'s search for a blocking stage and its tests of readiness, the repair's own reading of starvation, and `are_all_computing`.

@@ -7,6 +7,7 @@ import pytest
 from livestage.protocol.messages import ReadResponse, Role
 from tests.coordinator.calls import call_method
 from tests.known_bugs.stalls import assert_commits_resume, assert_no_stall, measure_normal_step
+from tests.simulation.degradations import start_starvation
 from tests.simulation.network import LinkFault
 from tests.simulation.node import Node
 from tests.simulation.operations import Operations
@@ -86,6 +87,19 @@ def test_drain_replaces_learners_whose_links_slow_down_during_the_copy() -> None
         for node in list_learners(simulation):
             node.ingress.bytes_per_s /= 15
         assert simulation.scheduler.run_until(lambda: are_released(simulation, leavers), 54.9)
+
+
+def test_learners_continue_their_copies_after_a_burst_of_load() -> None:
+    with create_simulation(settings=create_settings(2, 4)) as simulation:
+        simulation.warm_up()
+        normal_step_s = measure_normal_step(simulation)
+        reclaim_servers(simulation, simulation.cluster.get_holders(0), 26)
+        simulation.scheduler.run_for(9)
+        for node in (learners := list_learners(simulation)):
+            simulation.scheduler.call_later(2.5, start_starvation(node))
+        simulation.scheduler.run_for(17.1)
+        assert set(simulation.get_running_holders(0)) == set(learners)
+        assert_no_stall(simulation, normal_step_s)
 
 
 def test_forecast_names_the_notice_if_every_server_is_slow() -> None:

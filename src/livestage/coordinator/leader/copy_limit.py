@@ -37,6 +37,9 @@ class CopyLimit:
         handoff_s: float,
     ) -> list[str]:
         """Return the only ones of `copies` that may run, or none. `measured_names` run at a known rate."""
+        leading_name = min(copies, key=lambda name: copies[name].remaining_bytes, default=None)
+        if self._names and leading_name is not None and leading_name not in self._received_bytes:
+            self._start_limit(now, leading_name)  # It has returned, as from a burst of other load.
         self._count_bytes(copies)
         if not (copies and any(0 < time_s < math.inf for time_s in deadlines)):
             self._names, self.is_sufficient = [], False
@@ -48,11 +51,14 @@ class CopyLimit:
             if len(copies) > QUORUM_SIZE and work_s + TRIAL_S > deadlines.loss_s:
                 is_late |= min(other_times_s, default=0.0) > deadlines.loss_s  # Commits need a second copy.
             if is_late and deadlines.loss_s > work_s / len(copies) and len(copies) > 1:
-                self._names, self._expiry_time = [name], now + TIMEOUTS.demotion_s
-                self._tick_bytes.clear()
+                self._start_limit(now, name)
         elif self._names:
             self._update_limit(now, copies, deadlines, handoff_s)
         return self._names
+
+    def _start_limit(self, now: float, name: str) -> None:
+        self._names, self._expiry_time = [name], now + TIMEOUTS.demotion_s
+        self._tick_bytes.clear()
 
     def _count_bytes(self, copies: Mapping[str, CopyProgress]) -> None:
         previous = self._received_bytes

@@ -60,6 +60,8 @@ class Migration:
     is_unlinked: bool = False
     """The learner has a state, but no answer from an adjacent stage."""
     is_deferred: bool = False
+    is_starved: bool = False
+    """It is deferred for that reason, and so keeps its rank in the queue."""
     follower: str | None = None
     """The deferred learner that copies from this one."""
     exclusive_s: float = 0.0
@@ -308,7 +310,7 @@ class Migrations:
             is_deferred = name in deferred or name in starved_names
             if is_deferred and not migration.is_deferred:
                 self._context.environment.log_event("copy_deferred", worker=name)
-            migration.is_deferred = is_deferred
+            migration.is_deferred, migration.is_starved = is_deferred, name in starved_names
             can_relay = needs_relay and running == {name} and self._has_time_to_relay(migration)
             migration.follower = next(iter(deferred), None) if can_relay else None
 
@@ -339,7 +341,7 @@ class Migrations:
             remaining_bytes=self._get_remaining_bytes(migration),
             slow_copy_s=migration.progress.estimate.work_s if migration.is_slow else 0.0,
             is_on_source_host=all(worker.host == holder.host for holder in holders),
-            is_deferred=migration.is_deferred,
+            is_deferred=migration.is_deferred and not migration.is_starved,
             is_leaving_early=not self._can_pass_state_on(migration, member.drain_deadline, handoff_s),
             is_draining=member.drain is not None,
             has_started=bool(migration.progress.chunk_bytes) or worker.version != NO_VERSION,
