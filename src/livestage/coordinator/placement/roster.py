@@ -52,7 +52,7 @@ class Server:
     """See `Diagnosis.excluded_names`. It counts as an absent server, except as a stored copy and a source."""
     starved_s: float = 0.0
     is_unstable: bool = False
-    """It keeps dropping out, but works in between. It counts for a quorum until a stable server replaces it."""
+    """It keeps dropping out, but works in between. So it counts for a quorum until it is replaced."""
     is_dialable: bool = True
     dial_results: Mapping[str, bool] = field(default_factory=dict)
     """Whether this worker could dial each of those peers."""
