@@ -169,6 +169,8 @@ class Diagnosis:
         }
         for name, _ in old_roles.items() - roles.items():
             worker = workers.get(name)
+            if worker is not None and not worker.is_member and self.is_unstable(name):
+                self._add_outage(name, now)  # Or it would replace a holder whose outages were as long ago.
             if (
                 worker is None
                 or not worker.is_member

@@ -125,7 +125,7 @@ class Effectiveness:
             name: old_problems[name] for name in self._late_holders.evidence_times if name in old_problems
         }
         for index, stage in enumerate(self._fleet.stages):
-            self._record_silent_sources(index)
+            self._record_silent_sources(index, old_problems)
             for worker in stage.get_live_holders():
                 name = worker.member.name
                 self._record_links(worker, index)
@@ -187,13 +187,15 @@ class Effectiveness:
         else:
             self._unlinked_times.setdefault(worker.member.name, self._context.get_time())
 
-    def _record_silent_sources(self, stage: int) -> None:
+    def _record_silent_sources(self, stage: int, problems: dict[str, str]) -> None:
         """Holders without a link to their assigned sources commit each step only once it is overdue."""
         holders = self._fleet.stages[stage].get_live_holders() if self._health.get_stuck_time() else []
         if names := [w.member.name for w in holders if w.report and w.report.has_silent_source]:
             now, late_times = self._context.get_time(), self._late_holders.evidence_times
             self._clock.record_outage(now)
-            if count_hosts(holders) == QUORUM_SIZE:
+            adjacent = (self._fleet.stages[index] for index in list_adjacent_stages(self._fleet, stage))
+            is_source_blamed = any(w.member.name in problems for item in adjacent for w in item.holders)
+            if count_hosts(holders) == QUORUM_SIZE and not is_source_blamed:
                 blamed = [worker.member.name for worker in holders if worker.member.name in late_times]
                 late_times[(blamed or names)[0]] = now
 
