@@ -943,3 +943,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A stray quote still lost the rows after it](bugs/stray-quote-skips-enclosed-rows.md)
 - [`validate` and a second producer permuted the model's columns](bugs/validation-ignores-column-order.md)
 - [A joined worker that missed the end of a renewal never returned](bugs/worker-misses-end-of-renewal.md)
+- [A burst of load on learners gave their copy slots away](bugs/burst-of-load-restarts-copies.md)
+- [A holder was blamed for a source that was already blamed](bugs/silent-source-blames-its-receiver.md)
+- [Unstable holders of one stage blocked the recovery of another](bugs/unstable-holders-block-recovery.md)

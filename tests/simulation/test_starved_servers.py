@@ -144,6 +144,19 @@ def test_drain_does_not_leave_its_stage_to_a_starved_holder() -> None:
         assert max(simulation.service_times_s[start_index:]) < 5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no starved spare completes its copy in time")
+def test_starved_spares_keep_a_stage_whose_holders_all_leave() -> None:
+    with start_fleet(2, 2, UNSHARDED) as simulation:
+        end_starvation = starve_servers(list_spares(simulation))
+        simulation.scheduler.run_for(5)
+        for leaver in simulation.cluster.get_holders(1):
+            Operations(simulation).drain_worker(leaver, DRAIN_NOTICE_S, is_signal=True)
+        simulation.scheduler.run_for(DRAIN_NOTICE_S + 5)
+        end_starvation()
+        head = simulation.history.head
+        assert simulation.scheduler.run_until(lambda: simulation.history.head > head, RESUME_LIMIT_S)
+
+
 @pytest.mark.parametrize("settings", [UNSHARDED, AUTO])
 def test_starved_fleet_is_slow_and_nothing_worse(settings: dict[str, Any]) -> None:
     with start_fleet(4, 1, settings) as simulation:
