@@ -1,9 +1,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
 NATIVE_SOURCES := $(wildcard src/livestage/compute/numerics/native/*)
-# A fault test needs two cores to keep up with its feed, and another cluster test one. So the two groups have
-# separate processes, which together leave a third of the cores idle. See journal/test-time.md.
-FAULT_PROCESS_COUNT := $$(( ($$(nproc) + 4) / 6 ))
+# A sharded fault test needs 2.4 cores at their full speed to keep up with its feed, and another cluster test
+# one. So the fault tests run last and alone. See journal/bugs/fault-tests-share-too-few-cores.md.
+FAULT_PROCESS_COUNT := $$(( ($$(nproc) + 7) / 8 ))
 CLUSTER_PROCESS_COUNT := $$(( (2 * $$(nproc) + 3) / 7 ))
 MAKE_CONCURRENTLY = $(MAKE) --no-print-directory --jobs=$$(( $$(nproc) / 12 + 1 ))
 # A run that ends would delete the temporary files of earlier runs, and load the disk of the remaining tests.
@@ -26,7 +26,8 @@ $(PYTEST_TARGETS): export PYTHONHASHSEED := 0
 # Tests that start clusters assert time limits, so they run after the others, with cores to spare.
 test: system-packages
 	$(MAKE_CONCURRENTLY) lint test-lowest-unit test-unit
-	$(MAKE_CONCURRENTLY) test-cluster test-faults test-lowest-cluster
+	$(MAKE_CONCURRENTLY) test-cluster test-lowest-cluster
+	$(MAKE) --no-print-directory test-faults
 
 test-unit: .venv/.test-installed
 	$(BIN)/pytest -m "not cluster" --numprocesses auto --dist worksteal
