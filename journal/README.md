@@ -946,3 +946,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A burst of load on learners gave their copy slots away](bugs/burst-of-load-restarts-copies.md)
 - [A holder was blamed for a source that was already blamed](bugs/silent-source-blames-its-receiver.md)
 - [Unstable holders of one stage blocked the recovery of another](bugs/unstable-holders-block-recovery.md)
+- [A sharded fault test fell behind its feed beside the other cluster tests](bugs/fault-tests-share-too-few-cores.md)

@@ -197,6 +197,21 @@ def test_holder_that_is_repeatedly_silent_is_replaced(down_s: float, up_s: float
         assert simulation.scheduler.coverage["learner_added"] <= 4 + 2
 
 
+def test_stage_with_two_unstable_holders_gives_up_its_surplus_once_they_stay_up() -> None:
+    with create_simulation(settings=create_small_settings(2, 1)) as simulation:
+        simulation.warm_up()
+        cluster, scheduler = simulation.cluster, simulation.scheduler
+        steady = cluster.get_holders(1)[0]
+        for _ in range(6):
+            node = next(holder for holder in cluster.get_holders(1) if holder is not steady)
+            node.process.pause()
+            scheduler.run_until(lambda node=node: len({*cluster.get_holders(1)} - {node}) > 1, 10)
+            node.process.resume()
+            scheduler.run_for(6)
+        assert len(cluster.get_holders(1)) == 3
+        assert scheduler.run_until(lambda: len(cluster.get_holders(1)) == 2, 30)
+
+
 def create_small_settings(holder_count: int, spare_count: int) -> Settings:
     return Settings(
         server_count=2 * holder_count + spare_count,

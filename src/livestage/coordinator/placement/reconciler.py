@@ -58,7 +58,7 @@ def list_surplus(roster: Roster) -> Iterator[Server]:
             timeout_s = TIMEOUTS.absence_s if server.has_state else TIMEOUTS.demotion_s
             if not (server.is_live or server.member.is_retiring) and server.silent_s > timeout_s:
                 yield server
-        if roster.is_step_blocked or count_hosts(plan.stable) < QUORUM_SIZE:
+        if roster.is_step_blocked or not (count_hosts(plan.stable) >= QUORUM_SIZE or _has_settled(plan)):
             continue
         if len(plan.stable) >= plan.target:
             learners = [server for server in plan.stage.learners if server.is_live]
@@ -70,6 +70,15 @@ def list_surplus(roster: Roster) -> Iterator[Server]:
         if len(plan.members) > plan.target:
             removable = (s for s in plan.members if not s.is_effective or plan.keeps_quorum_without(s))
             yield max(removable, key=lambda server: _rank_holder(roster, plan, server))
+
+
+def _has_settled(plan: StagePlan) -> bool:
+    """Return whether a stage whose unstable holders get no replacement no longer needs a further holder."""
+    return (
+        not plan.stage.learners
+        and count_hosts(plan.effective) >= QUORUM_SIZE
+        and all(server.is_effective and server.live_s > TIMEOUTS.absence_s / 2 for server in plan.members)
+    )
 
 
 def can_start_learner(roster: Roster, stage_index: int) -> bool:
