@@ -95,6 +95,10 @@ class Diagnosis:
         """Return whether a worker has repeatedly been silent, starved or demoted."""
         return name in self._outages and self._outages[name].is_repeated
 
+    def get_stable_duration(self, name: str) -> float:
+        """Return the seconds since the last outage of an unstable worker."""
+        return self._context.get_time() - self._outages[name].end_time
+
     def is_wait_explained(self) -> bool:
         """Return whether a stage is starved or busy with its batch, so that more work would only add time."""
         return bool(self.starved_stages) or any(map(_are_all_computing, self._fleet.stages))

@@ -63,6 +63,7 @@ def observe_diagnosis(server: Server, diagnosis: Diagnosis, now: float) -> None:
         server.is_starved, server.starved_s = True, now - diagnosis.starved_times[name]
     if diagnosis.is_unstable(name):
         server.is_unstable, server.is_reliable = True, False
+        server.stable_s = diagnosis.get_stable_duration(name)
 
 
 def observe_dial_failure(roster: Roster, server: Server) -> None:

@@ -58,7 +58,10 @@ def list_surplus(roster: Roster) -> Iterator[Server]:
             timeout_s = TIMEOUTS.absence_s if server.has_state else TIMEOUTS.demotion_s
             if not (server.is_live or server.member.is_retiring) and server.silent_s > timeout_s:
                 yield server
-        if roster.is_step_blocked or not (count_hosts(plan.stable) >= QUORUM_SIZE or _has_settled(plan)):
+        if roster.is_step_blocked:
+            continue
+        if count_hosts(plan.stable) < QUORUM_SIZE:
+            yield from _list_settled_surplus(roster, plan)
             continue
         if len(plan.stable) >= plan.target:
             learners = [server for server in plan.stage.learners if server.is_live]
@@ -72,13 +75,13 @@ def list_surplus(roster: Roster) -> Iterator[Server]:
             yield max(removable, key=lambda server: _rank_holder(roster, plan, server))
 
 
-def _has_settled(plan: StagePlan) -> bool:
-    """Return whether a stage whose unstable holders get no replacement no longer needs a further holder."""
-    return (
-        not plan.stage.learners
-        and count_hosts(plan.effective) >= QUORUM_SIZE
-        and all(server.is_effective and server.live_s > TIMEOUTS.absence_s / 2 for server in plan.members)
-    )
+def _list_settled_surplus(roster: Roster, plan: StagePlan) -> list[Server]:
+    """A stage whose unstable holders get no replacement keeps a further one only while they drop out."""
+    is_settled = all(s.is_effective and s.stable_s > TIMEOUTS.absence_s / 2 for s in plan.members)
+    if plan.stage.learners or len(plan.members) <= plan.target or not is_settled:
+        return []
+    removable = (s for s in plan.members if s.is_unstable and plan.keeps_quorum_without(s))
+    return heapq.nlargest(1, removable, key=lambda server: _rank_holder(roster, plan, server))
 
 
 def can_start_learner(roster: Roster, stage_index: int) -> bool:

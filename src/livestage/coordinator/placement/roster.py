@@ -53,6 +53,8 @@ class Server:
     starved_s: float = 0.0
     is_unstable: bool = False
     """It keeps dropping out, but works in between. So it counts for a quorum until it is replaced."""
+    stable_s: float = math.inf
+    """Since the last outage of an unstable worker."""
     is_dialable: bool = True
     dial_results: Mapping[str, bool] = field(default_factory=dict)
     """Whether this worker could dial each of those peers."""
